@@ -31,6 +31,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
 | [short_holder_leaves_two_copies](short_holder_leaves_two_copies.md): Below eight nodes, one short disk leaves new slices with two copies | open |  |
+| [split_fails_long_replacement](split_fails_long_replacement.md): A split fails a long replacement | open |  |
 | [stand_in_for_two_holds_whole_series](stand_in_for_two_holds_whole_series.md): With two short holders, a stand-in can hold the whole of a series | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
 
@@ -279,6 +280,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [left_write_undoes_delete_after_move](left_write_undoes_delete_after_move.md): A post whose sender had left undid a delete of named series after a move | fixed |  |
 | [leftover_slices_count_as_copies](leftover_slices_count_as_copies.md): A file of another cluster was confirmed in place of a new slice | fixed |  |
 | [literal_offset_in_layout_moves_times](literal_offset_in_layout_moves_times.md): A layout that ends in +01:00 put every row in January | fixed |  |
+| [local_zone_shifts_windows](local_zone_shifts_windows.md): `--timezone Local` cut summer's days at winter's offset | fixed |  |
 | [lockout_outlasts_only_new_node](lockout_outlasts_only_new_node.md): A restore's lockout outlasted the only upgraded node | fixed |  |
 | [log_ending_in_type_text_misread](log_ending_in_type_text_misread.md): A log headed `type,text` was split as an export is | fixed |  |
 | [lone_clock_second_jump](lone_clock_second_jump.md): A lone clock that had been ahead was followed on its next jump | fixed |  |
@@ -359,6 +361,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [override_lost_node_wakes](override_lost_node_wakes.md): An override left the old membership able to commit beside its heir | fixed | two_overrides, override_restarts_healthy_group, override_restarts_sound_group |
 | [override_on_former_standby_revives_rule](override_on_former_standby_revives_rule.md): An override and a second promotion revived a deleted rule | fixed |  |
 | [override_picks_false_history](override_picks_false_history.md): An override chose a false history over the replica that had every write | fixed | new |
+| [override_promotes_half_round](override_promotes_half_round.md): After an override, a waiting promotion kept half a round | fixed |  |
 | [override_revives_deleted_rule](override_revives_deleted_rule.md): An override from an old disk expired points by a deleted rule | fixed |  |
 | [override_shuns_returned_nodes](override_shuns_returned_nodes.md): Running an interrupted override again left groups on one replica for a minute | fixed |  |
 | [override_unknown_joiner_stops_heir](override_unknown_joiner_stops_heir.md): A lost node that the heir never knew stopped the recovered cluster | fixed |  |
