@@ -11,4 +11,7 @@ So is that of a tag that rotates at uneven steps, or loses readings, or rotates 
 
 **Fix.** None is possible from the points, which are those of a steady device beside one that reports on change. A farm of such devices must get its total. [Even rotation](rotating_tag_counts_twice.md) is refused.
 
+To see that, rename the test's tag `mode` to `meter`. The same points are then two meters, and the total that the test calls too high is right. Only the tag's name differs, and no name has a fixed meaning.
+So any rule is wrong for the one device, or refuses the two meters. Only the user can say which tags name a device, as [reducing first](../../docs/reference/influxql.md#series-that-take-turns) does.
+
 **Tests.** `TestEventsUnderAnotherTagAreNotCountedTwice` is expected to fail.

@@ -10,4 +10,13 @@ State: open
 
 **Fix.** None was made. The independent checker expects just that rounding, bit for bit, so it must change too. An exact cut also needs sums of fractions with a different denominator for each line, where sheets now hold binary ones.
 
+Two smaller changes were tried on a model of the arithmetic, with 20,000 random windows, of which 7,711 are now inexact.
+
+| The value at an edge | Inexact | Why it was not built |
+|---|---|---|
+| Rounded correctly | 5,093 | It would pass this bug's test, whose line is symmetric, and mend little |
+| Kept as two floats | 0 | It is far closer, but still not exact where areas cancel. Nodes of two releases would give different bits, so it needs a cluster version and a field in each request, and a new reference and checker |
+
+So a fix is possible, and the second row is the way to begin.
+
 **Tests.** `TestALineIsCutAtAWindowsEdgeWithNoRounding` is expected to fail.

@@ -39,3 +39,6 @@ A signal may be built so that most of its slices end in a tie to over 100 bits, 
 | Refuse by the worst case | That refuses long dashboards with a short `gaps`, which have next to none |
 | A histogram of steps in the manifests | It is a new format, which no stored run has, and it tells nothing of a range that cuts a run |
 | Answer the test's chart, by pricing a gap lower | The same refusal comes at twice the gaps |
+
+No rule can refuse (b) from the manifests that are stored. Take two runs of 2 million points with the same ends, one evenly spaced, and one dense but for a single pause. They have the same plan. With `gaps` just under the even step, the first has too many, and the second has one, which 0.6.0 answers.
+So a refusal before reading refuses both or neither. What is broken is only that the refusal comes late: the gaps never move.
