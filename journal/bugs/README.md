@@ -21,7 +21,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
-| [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | open |  |
+| [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | partly fixed |  |
 | [left_behind_note_blocks_old_promotion](left_behind_note_blocks_old_promotion.md): After going back to 0.6.0, a note of 0.6.1 keeps promotions from ending | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
