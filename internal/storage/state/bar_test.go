@@ -212,7 +212,7 @@ func TestAChildRegainsTheBarsThatItsParentHadAtTheSplit(t *testing.T) {
 	erase(parent, "after")
 	child = born()
 	child.TakeBequest(parent.State)
-	child.want("the guess stays", keepsOut(child.State, numberAt("forgotten", 5), 0))
+	child.want("the guess stays, until a replica knows better", keepsOut(child.State, numberAt("forgotten", 5), 0) && child.LacksBars())
 	child.want("the rest is exact", keepsOut(child.State, numberAt("before", 5), 1) && !keepsOut(child.State, numberAt("after", 5), 1))
 
 	erase(child, "own")
