@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
-// serveFold is foldOnce, unless the range leaves it open whether series take turns. Other ranges of the same snapshot may settle that.
+// serveFold is foldOnce, unless the range leaves it open whether series take turns. Longer ones of the same snapshot may settle that.
 func serveFold[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {
 	var doubt *fold.Doubt
 	began, same := gw.rt.Now(), *scope
@@ -26,10 +26,10 @@ func serveFold[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope,
 	}
 	ctx, cancel := gw.rt.WithTimeout(ctx, cmp.Or(scope.Timeout, chart.DefaultTimeout)-(gw.rt.Now()-began))
 	defer cancel()
-	err = doubt.Settle(scope.Start, scope.End, func(start, end int64) (fold.Verdict, error) {
-		other := same
-		other.Start, other.End = start, end
-		return gw.judgeTurns(ctx, &other, spec)
+	err = doubt.Settle(scope.Start, scope.End, func(start, end int64) error {
+		wider := same
+		wider.Start, wider.End = start, end
+		return gw.judgeTurns(ctx, &wider, spec)
 	})
 	switch {
 	case err == nil:
@@ -43,14 +43,13 @@ func serveFold[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope,
 	return nil, gw.metrics.failed(ctx, err)
 }
 
-func (gw *Gateway) judgeTurns(ctx context.Context, scope *chart.Scope, spec fold.Spec) (verdict fold.Verdict, err error) {
-	var refusal error
-	_, err = foldOnce(ctx, gw, scope, spec.Judging(), func(ctx context.Context, f *folding) (*struct{}, error) {
+func (gw *Gateway) judgeTurns(ctx context.Context, scope *chart.Scope, spec fold.Spec) (verdict error) {
+	_, err := foldOnce(ctx, gw, scope, spec.Judging(), func(ctx context.Context, f *folding) (*struct{}, error) {
 		err := f.run(ctx)
 		if err == nil {
-			verdict, refusal = f.collector.Verdict()
+			verdict = f.collector.Check()
 		}
 		return nil, err
 	})
-	return verdict, cmp.Or(err, refusal)
+	return cmp.Or(err, verdict)
 }

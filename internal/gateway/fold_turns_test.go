@@ -90,39 +90,3 @@ func TestPointsAroundTheRangeShowSeriesToBeSeparateDevices(t *testing.T) {
 		})
 	}
 }
-
-func TestPartsOfALongRangeShowSeriesToBeSeparateDevices(t *testing.T) {
-	const devices, ticks, pace = 4, 60_000, 1000
-	w := newWorld(1, 4, 2)
-	w.topo.ClusterVersion = cluster.NewestVersion
-	for device := range int64(devices) {
-		times, mostLate := []int64{ticks*pace + 7*device}, 0
-		for tick := range int64(ticks) {
-			if tick%500 == 0 {
-				mostLate = 3 * min(w.rng.IntN(4), 1)
-			}
-			at := tick*pace + 7*device
-			times = append(times, at)
-			for range w.rng.IntN(mostLate + 1) {
-				times = append(times, at+w.rng.Int64N(pace))
-			}
-		}
-		slices.Sort(times)
-		times = slices.Compact(times)
-		w.add("a", times, slices.Repeat([]float64{1}, len(times)), func(i int) int { return i / 20_000 }, func(int) []cluster.NodeID { return w.someNodes() })
-	}
-	w.run(t, func() {
-		req := &fold.Request{Scope: chart.Scope{Selectors: []string{"a"}, Start: math.MinInt64, End: math.MaxInt64}}
-		req.Reducers = []fold.Reducer{{Op: fold.Integral, Arg: pace}}
-		w.nodes[0].do(func() {
-			got, err := w.nodes[0].gateway.Fold(t.Context(), req)
-			if err != nil || got.Rows[0].Columns[0][0].V != devices*ticks {
-				w.Failf("got %v: %v", got, err)
-			}
-			if err == nil {
-				got.Release()
-			}
-		})
-		w.checkIdle()
-	})
-}

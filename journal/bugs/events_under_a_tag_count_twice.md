@@ -6,6 +6,7 @@ State: open
 
 **How it showed.** A device sends a field at a steady pace, and also at events, under another tag. Its merged `integral` is too high, with no error.
 So is that of a tag that rotates at uneven steps, or loses readings, or rotates among over 32,768 series. So is that of a day of clean turns, if the device wrote both modes at once on the day before: 0.6.0 got that right. In a range of about ten points, a tag that changes at random did it in 2 trials of 100.
+So does a device whose [quick turns lie within one step of its slow mode](parts_double_bursts_within_a_step.md), in a range that is cut at every pause.
 
 **Cause.** Series that [report side by side](../series-that-take-turns.md) are added up.
 

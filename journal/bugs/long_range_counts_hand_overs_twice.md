@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestALongRangeCountsNoHandOverTwice`, seen to fail.
 
-**Cost.** That bug was open again, until another fix ended most of it.
+**Cost.** That bug is open again.

@@ -9,8 +9,6 @@ mutant turns-all-refused sampling/fold/suspects.go 'steps, paces := new(stepCoun
 mutant turns-refused sampling/fold/turns.go 'if sum.showsDevices() {' 'if true {' ./internal/sampling/fold -run MayBeOneDevice
 mutant turns-beat sampling/fold/beat.go 'if slowest == 0 {' 'if true {' ./internal/sampling/fold -run RightOrRefused/rotat
 mutant turns-around sampling/fold/doubt.go 'widenings = 3' 'widenings = 0' ./internal/gateway -run AroundTheRange
-mutant turns-parts sampling/fold/parts.go 'return g.cuttable == 0 ||' 'return true ||' ./internal/gateway -run PartsOfALongRange
-mutant turns-one-stretch sampling/fold/parts.go 'parts[0] > 1' 'parts[0] >= 0' ./internal/sampling/fold -run PartsOfALongRange
 mutant turns-idle sampling/fold/suspects.go ' + t.idle + ' ' + ' ./internal/sampling/fold -run MayBeOneDevice
 mutant turns-blips sampling/fold/suspects.go 't.points <= fillable {' 't.points <= 0*fillable {' ./internal/sampling/fold -run RightOrRefused/single
 mutant turns-uncut sampling/fold/bursts.go 'doubtful := min(s.shared,' 'doubtful := min(0,' ./internal/sampling/fold -run TooOftenToCut

@@ -80,8 +80,6 @@ type evidence struct {
 	points uint64
 	beside uint64 // those that come side by side with another series' of the family
 	long   uint64 // those of them that do so for longPoints on end
-	// unbroken is the most that come beside one steady burst.
-	unbroken uint64
 }
 
 // longPoints is more than two series of one device have side by side when one takes over from the other.
@@ -110,7 +108,6 @@ func weigh(f family) (e evidence) {
 			w := &furthest[k]
 			points := w.take(b)
 			w.of.shared += points
-			e.unbroken = max(e.unbroken, w.taken)
 			if beside = max(beside, points); w.taken >= longPoints {
 				long = max(long, points)
 			}

@@ -22,7 +22,6 @@ type Collector struct {
 	refusal error
 	// From the first pass.
 	sideBySide   map[Group]bool
-	censuses     map[series.Series]*census
 	mergedPoints uint64
 }
 
@@ -158,9 +157,7 @@ type Series struct {
 }
 
 // Local folds series that are at hand.
-func Local(p *Plan, all []Series) ([]Row, error) { return collectLocal(p, all).Rows() }
-
-func collectLocal(p *Plan, all []Series) *Collector {
+func Local(p *Plan, all []Series) ([]Row, error) {
 	byName := map[series.Series]*Series{}
 	for i := range all {
 		byName[all[i].Series] = &all[i]
@@ -173,7 +170,7 @@ func collectLocal(p *Plan, all []Series) *Collector {
 		}
 		c.addLocal(all, byName, pauses)
 	}
-	return c
+	return c.Rows()
 }
 
 func (c *Collector) addLocal(all []Series, byName map[series.Series]*Series, pauses map[uint64]Pause) {

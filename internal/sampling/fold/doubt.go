@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// Doubt is the refusal of groups whose series may take turns. The points of other ranges may still show them to be separate.
+// Doubt is the refusal of groups whose series may take turns. The points of a longer range may still show them to be separate.
 type Doubt struct {
 	groups []doubtedGroup
 	points uint64 // of all series that share a group
@@ -17,18 +18,7 @@ type Doubt struct {
 type doubtedGroup struct {
 	name series.Series
 	err  error
-	*census
 }
-
-// Verdict is what the points of one range show.
-type Verdict struct {
-	doubted  []doubtedGroup // sorted
-	censuses map[series.Series]*census
-	points   uint64 // of all series that share a group
-}
-
-// Judge returns the Collector's Verdict on a range, for Spec.Judging.
-type Judge func(start, end int64) (Verdict, error)
 
 func (d *Doubt) Error() string { return d.Unwrap().Error() }
 func (d *Doubt) Unwrap() error { return d.groups[0].err }
@@ -41,33 +31,29 @@ const (
 	widenedPoints = 1 << 20
 )
 
-// Settle has parts of the doubted range judged, and then ever longer ranges around it, until each group has passed.
-// It then returns nil.
-func (d *Doubt) Settle(start, end int64, judge Judge) error {
+// Settle has ever longer ranges around the doubted one judged, until each group has passed in one. It then returns nil.
+// judge returns what Collector.Check does for Spec.Judging.
+func (d *Doubt) Settle(start, end int64, judge func(start, end int64) error) error {
 	left := &Doubt{slices.Clone(d.groups), d.points}
-	if err := left.settleByParts(judge); err != nil {
-		return err
-	}
 	for range widenings {
-		if len(left.groups) == 0 || left.points > widenedPoints || start == math.MinInt64 && end == math.MaxInt64 {
+		if left.points > widenedPoints || start == math.MinInt64 && end == math.MaxInt64 {
 			break
 		}
 		start, end = widen(start, end)
-		wider, err := judge(start, end)
-		if err != nil {
+		err := judge(start, end)
+		wider, doubted := errors.AsType[*Doubt](err)
+		if !doubted {
 			return err
 		}
-		left.points, left.groups = wider.points, slices.DeleteFunc(left.groups, func(g doubtedGroup) bool { return !g.isAmong(wider.doubted) })
-	}
-	if len(left.groups) == 0 {
-		return nil
+		left.points, left.groups = wider.points, slices.DeleteFunc(left.groups, func(g doubtedGroup) bool {
+			_, still := slices.BinarySearchFunc(wider.groups, g, byName)
+			return !still
+		})
+		if len(left.groups) == 0 {
+			return nil
+		}
 	}
 	return left
-}
-
-func (g doubtedGroup) isAmong(sorted []doubtedGroup) bool {
-	_, found := slices.BinarySearchFunc(sorted, g, byName)
-	return found
 }
 
 func byName(a, b doubtedGroup) int { return series.Compare(a.name, b.name) }
@@ -85,28 +71,19 @@ func (s Spec) Judging() Spec {
 
 // Check returns an error if some group's total would rest on a guess. That is a *Doubt if more points might help.
 func (c *Collector) Check() error {
-	v, err := c.Verdict()
-	if len(v.doubted) > 0 {
-		return &Doubt{v.doubted, v.points}
-	}
-	return err
-}
-
-// Verdict is for after the last pass. It fails if no other range could help.
-func (c *Collector) Verdict() (Verdict, error) {
-	v := Verdict{censuses: c.censuses, points: c.mergedPoints}
 	if c.refusal != nil || c.paces == nil {
-		return v, c.refusal
+		return c.refusal
 	}
+	doubt := &Doubt{points: c.mergedPoints}
 	for group, g := range c.groups {
 		g.sortEnds()
-		name := c.names[group]
-		if unbroken, err := c.checkDevices(g, c.sideBySide[group]); err != nil {
-			v.doubted = append(v.doubted, doubtedGroup{name, err, c.censuses[name]})
-		} else if unbroken >= unbrokenPoints {
-			c.censuses[name].unbroken = true
+		if err := c.checkDevices(g, c.sideBySide[group]); err != nil {
+			doubt.groups = append(doubt.groups, doubtedGroup{c.names[group], err})
 		}
 	}
-	slices.SortFunc(v.doubted, byName)
-	return v, nil
+	if len(doubt.groups) == 0 {
+		return nil
+	}
+	slices.SortFunc(doubt.groups, byName)
+	return doubt
 }

@@ -67,16 +67,12 @@ func (n *tally) addPart(fleet []fold.Series, start, end int64) {
 // refusedAlone reports whether the points of a range leave its total in doubt.
 func refusedAlone(fleet []fold.Series, start, end int64) bool {
 	var n tally
-	n.add(clip(fleet, start, end), 0)
-	return n.refused > 0
-}
-
-func clip(fleet []fold.Series, start, end int64) []fold.Series {
 	part := slices.Clone(fleet)
 	for i, s := range fleet {
 		part[i].T, part[i].V = reference.Clip(s.T, s.V, start, end)
 	}
-	return part
+	n.add(part, 0)
+	return n.refused > 0
 }
 
 // integralOf settles a doubt as a gateway does.
@@ -87,13 +83,9 @@ func integralOf(fleet []fold.Series, start, end int64) ([]fold.Row, error) {
 	if !doubted {
 		return rows, err
 	}
-	judging := spec.Judging()
-	plan, err := fold.NewPlan(&judging)
-	if err != nil {
-		return nil, err
-	}
-	err = doubt.Settle(start, end, func(start, end int64) (fold.Verdict, error) {
-		return fold.JudgeLocal(plan, clip(fleet, start, end))
+	err = doubt.Settle(start, end, func(start, end int64) error {
+		_, err := awkward.FoldClipped(spec.Judging(), fleet, start, end)
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -293,23 +285,11 @@ func TestDevicesWithManyLatePointsOnOneClockAddUp(t *testing.T) {
 			n.addPart(fleet, 1, math.MaxInt64)
 		}
 	}
-	n.check(t, 5)
-}
-
-func TestDevicesWithLatePointsThroughoutAddUp(t *testing.T) {
-	var n tally
-	n.add(habit(func(rng *rand.Rand, _ int, report func(int, float64)) {
-		for tick := range 40_000 {
-			for at := float64(tick); at < float64(tick+1); at += rng.ExpFloat64() / 2 {
-				report(0, at)
-			}
-		}
-	}).day(4, 1))
 	var broken error
-	if n.check(t, anyShare); n.refused > 0 {
-		broken = errors.New("it is refused")
+	if n.check(t, 75); 20*n.refused > n.all {
+		broken = fmt.Errorf("%d ranges are refused", n.refused)
 	}
-	knownbug.Expect(t, "late_points_refuse_long_total", broken, `it is refused`)
+	knownbug.Expect(t, "late_points_refuse_long_total", broken, `\d+ ranges are refused`)
 }
 
 func TestALongRangeCountsNoHandOverTwice(t *testing.T) {
@@ -326,50 +306,4 @@ func TestALongRangeCountsNoHandOverTwice(t *testing.T) {
 		}
 	}).day(1, 1))
 	n.check(t, anyShare)
-}
-
-// Some parts of each range would pass for two devices. Many fields leave each series few cuts.
-func TestPartsOfALongRangeCountNoTimeTwice(t *testing.T) {
-	const readings, fields = 8000, 64
-	// Both modes have the reading at a change. So have all those in a span, which come at a steady pace.
-	changing := func(shortest, longest, bothFrom, bothTo int) habit {
-		return func(rng *rand.Rand, _ int, report func(int, float64)) {
-			mode, left := 0, shortest
-			for i := range readings {
-				at := float64(i)
-				if bothFrom <= i && i < bothTo {
-					report(0, at)
-					report(1, at)
-					continue
-				}
-				at += rng.Float64()
-				report(mode, at)
-				if left--; left == 0 {
-					mode, left = 1-mode, shortest+rng.IntN(longest-shortest+1)
-					report(mode, at)
-				}
-			}
-		}
-	}
-	for name, h := range map[string]habit{
-		"short turns":            changing(1, 4, 0, 0),
-		"both modes for a while": changing(2, 4, 3200, 3500),
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var n tally
-			for seed := range uint64(*fleetDays / 10) {
-				var fleet []fold.Series
-				one, want := h.day(1, seed)
-				for field := range fields {
-					for _, s := range one {
-						s.Name = strconv.Itoa(field)
-						fleet = append(fleet, s)
-					}
-				}
-				n.add(fleet, want)
-			}
-			n.check(t, anyShare)
-		})
-	}
 }

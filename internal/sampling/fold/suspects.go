@@ -51,10 +51,9 @@ func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
 		}
 	}
 	steps, paces := new(stepCounts), map[uint64]pace{}
-	pauses, c.sideBySide, c.censuses = map[uint64]Pause{}, map[Group]bool{}, map[series.Series]*census{}
+	pauses, c.sideBySide = map[uint64]Pause{}, map[Group]bool{}
 	for group, all := range merged {
-		mostCuts := uint64(maxCuts / members)
-		c.groups[group].findPaces(all, steps, mostCuts)
+		c.groups[group].findPaces(all, steps, uint64(maxCuts/members))
 		if slices.ContainsFunc(all, func(t track) bool { return t.counted != uint64(t.last()-t.first()) }) {
 			if beginAndEndTogether(all) {
 				continue
@@ -65,8 +64,6 @@ func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
 		for _, t := range all {
 			c.mergedPoints += t.points
 		}
-		found := takeCensus(all, mostCuts)
-		c.censuses[c.names[group]] = found
 		if c.sideBySide[group] = allSideBySide(all); !c.sideBySide[group] || members <= maxRotating && mayRotate(all) {
 			for _, t := range all {
 				cut, cuts := t.cut, t.cuts
@@ -75,8 +72,6 @@ func (c *Collector) Suspects() (pauses map[uint64]Pause, moreEnds int64) {
 				}
 				paces[t.number()], pauses[t.number()], moreEnds = t.pace, Pause{Nanos: cut}, moreEnds+int64(cuts)
 			}
-		} else {
-			found.unbroken = seldomPause(all)
 		}
 	}
 	if len(pauses) > 0 {

@@ -3,7 +3,6 @@ package fold
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -16,41 +15,38 @@ import (
 // report side by side show that the tags in which they differ name devices. No points can show the opposite.
 
 // checkDevices refuses a group unless any two of its series differ in tags that are shown to name devices.
-// It returns the least evidence.unbroken that any such tags have, which is zero if the first pass was enough.
-func (c *Collector) checkDevices(g *collected, sideBySide bool) (unbroken uint64, _ error) {
+func (c *Collector) checkDevices(g *collected, sideBySide bool) error {
 	var all family
 	for _, t := range g.tracks() {
 		var doubtful bool
 		if t.pace, doubtful = c.paces[t.number()]; !doubtful {
-			return 0, nil
+			return nil
 		}
 		device, named := c.devices[t.number()]
 		s := newSuspect(t, device)
 		if !named || uint64(len(s.bursts)) != t.cuts+1 {
-			return 0, olderNodeError()
+			return olderNodeError()
 		}
 		s.joinSlowRuns()
 		all = append(all, s)
 	}
 	oneBeat := all.sharesOneBeat()
-	unbroken = math.MaxUint64
 	err := eachReading(all, func(changing []string, families []family) error {
 		var sum evidence
 		var examples family
 		for _, f := range families {
 			e := weigh(f)
 			if oneBeat || f.sharesOneBeat() {
-				e = evidence{points: e.points}
+				e.beside, e.long = 0, 0
 			} else if sideBySide {
 				e.beside = e.points
 			}
-			sum = evidence{sum.points + e.points, sum.beside + e.beside, sum.long + e.long, max(sum.unbroken, e.unbroken)}
+			sum = evidence{sum.points + e.points, sum.beside + e.beside, sum.long + e.long}
 			if !e.showsDevices() {
 				examples = append(examples, slices.MaxFunc(f, bySize))
 			}
 		}
 		if sum.showsDevices() {
-			unbroken = min(unbroken, sum.unbroken)
 			return nil
 		}
 		labels := strings.Replace(series.Series{Device: slices.MaxFunc(examples, bySize).device}.String(), `"",`, "", 1)
@@ -58,9 +54,9 @@ func (c *Collector) checkDevices(g *collected, sideBySide bool) (unbroken uint64
 			"separate devices or one whose tags change", labels, strings.Join(changing, " and ")))
 	})
 	if sideBySide && errors.Is(err, errManyTags) {
-		return 0, nil
+		return nil
 	}
-	return unbroken, err
+	return err
 }
 
 func olderNodeError() error {
