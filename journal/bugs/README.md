@@ -21,7 +21,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k31_k32_full_size](k31_k32_full_size.md): At full size, long dashboards and steady ingest can be refused | open | K31, K32 |
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
-| [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | partly fixed |  |
+| [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | open |  |
 | [left_behind_note_blocks_old_promotion](left_behind_note_blocks_old_promotion.md): After going back to 0.6.0, a note of 0.6.1 keeps promotions from ending | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
@@ -398,6 +398,8 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [parquet_strings_become_numbers](parquet_strings_become_numbers.md): Import made numbers of Parquet's strings 2.10 and 007 | fixed |  |
 | [partition_folders_merge_devices](partition_folders_merge_devices.md): A partitioned table lost its devices | fixed |  |
 | [partly_hung_directory_stays_shut](partly_hung_directory_stays_shut.md): Hung objects beside sound ones shut a directory for good | fixed |  |
+| [parts_double_bursts_within_a_step](parts_double_bursts_within_a_step.md): Parts of a long range carried a double count into it | fixed |  |
+| [parts_double_long_total](parts_double_long_total.md): Parts of a long range passed by chance, and doubled its total | fixed |  |
 | [pattern_on_long_text_now_refused](pattern_on_long_text_now_refused.md): A plain pattern on long strings timed out | fixed |  |
 | [pattern_stops_writes](pattern_stops_writes.md): One chart request stopped all writes | fixed | lookup_overlap |
 | [pattern_with_early_first_word_refused](pattern_with_early_first_word_refused.md): A plain pattern still timed out if its first word came early | fixed |  |
