@@ -66,6 +66,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [as_is_promotion_lacks_delete_ids](as_is_promotion_lacks_delete_ids.md): After `promote --as-is`, a repeated delete erased corrections | fixed | as_is_overwrite_gets_unearned_delete_ids |
 | [as_is_spoils_a_whole_backup](as_is_spoils_a_whole_backup.md): `promote --as-is` threw away a whole backup | fixed | new |
 | [auto_gaps_join_outage](auto_gaps_join_outage.md): The API's "auto" joined an outage among dropouts | fixed |  |
+| [autogen_tag_hides_series](autogen_tag_hides_series.md): The tag `_rp=autogen` hid a series from `SELECT` | fixed |  |
 | [backfill_shares_too_few_syncs](backfill_shares_too_few_syncs.md): Some backfills shared fewer syncs than they should | fixed |  |
 | [backup_as_restore_ends](backup_as_restore_ends.md): A backup that began as a restore ended could be of a part | fixed |  |
 | [backup_fails_in_rolling_restart](backup_fails_in_rolling_restart.md): A long backup failed during a rolling restart | fixed |  |
@@ -487,6 +488,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [retention_ignores_flags](retention_ignores_flags.md): `admin retention` ignored a first `--match`, and a blank `--keep` | fixed |  |
 | [retention_preview_hangs](retention_preview_hangs.md): A preview of retention hung without the control group | fixed |  |
 | [reused_address_twin](reused_address_twin.md): A default name was taken for a claim to a member | fixed | new_node_takes_live_identity, swapped_addresses, damaged_topology_after_move |
+| [reverted_rule_stays_in_force](reverted_rule_stays_in_force.md): A retention rule that was taken back stayed in force for a minute | fixed |  |
 | [roll_absent_key_403](roll_absent_key_403.md): A store that answers 403 for absent keys could not be used | fixed | roll_absent_key_403 (a regression of the fix of K33, never released) |
 | [roll_in_write_once_store](roll_in_write_once_store.md): A bucket that replaces nothing refused the second backup | fixed |  |
 | [rolling_move_splits_backups](rolling_move_splits_backups.md): A rolling move split a cluster's backups | fixed |  |

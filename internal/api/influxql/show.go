@@ -76,7 +76,7 @@ func (s *session) showRetentionPolicies(ctx context.Context, st *ql.ShowRetentio
 	database, _ := series.ParseDatabase(cmp.Or(st.Database, s.database), "") // show has checked it
 	t := plan.Table{Columns: []string{"name", "default"}, Rows: [][]any{{cmp.Or(database.Policy, series.DefaultPolicy), true}}}
 	for _, one := range found {
-		if name := series.Value(one.Device, series.PolicyLabel); name != "" && database.Policy == "" {
+		if name := series.Value(one.Device, series.PolicyLabel); name != "" && name != series.DefaultPolicy && database.Policy == "" {
 			t.Rows = append(t.Rows, []any{name, false})
 		}
 	}

@@ -56,6 +56,14 @@ type policyChoice struct {
 
 func policyOf(m *ql.Measurement) policyChoice { return policyChoice{name: m.RetentionPolicy} }
 
+// inPolicy matches a series.Database's policy. A series may also name the default one, by a tag or a label of its own.
+func inPolicy(name string) plan.Filter {
+	if name == "" {
+		return plan.Match(series.PolicyLabel, "=~", "|"+series.DefaultPolicy)
+	}
+	return plan.Match(series.PolicyLabel, "=", name)
+}
+
 // databaseFilter takes a database by the names that a write does.
 func databaseFilter(name string, policy policyChoice) (plan.Filter, error) {
 	d, err := series.ParseDatabase(name, policy.name)
@@ -64,7 +72,7 @@ func databaseFilter(name string, policy policyChoice) (plan.Filter, error) {
 	}
 	within, hasSlash := named(series.DatabaseLabel, d.Name), d.Name != name
 	if hasSlash || !policy.all {
-		within = within.And(plan.Match(series.PolicyLabel, "=", d.Policy))
+		within = within.And(inPolicy(d.Policy))
 	}
 	if hasSlash { // series stored before there were policies have it in their label
 		within = append(within, named(series.DatabaseLabel, name)...)

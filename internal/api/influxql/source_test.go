@@ -41,3 +41,18 @@ func TestRetentionPolicies(t *testing.T) {
 		}
 	}
 }
+
+func TestALabelMayNameTheDefaultPolicy(t *testing.T) {
+	store := newFakeStore()
+	store.series = []series.Series{{Name: "v", Device: series.NewDevice(map[string]string{"_db": "d", "_measurement": "m", "_rp": "autogen"})}}
+	for statement, want := range map[string]string{
+		"SELECT v FROM m LIMIT 1":         "m [[1 0]]",
+		"SELECT v FROM autogen.m LIMIT 1": "m [[1 0]]",
+		"SELECT v FROM week.m LIMIT 1":    "",
+		"SHOW RETENTION POLICIES":         "[[autogen true]]",
+	} {
+		if _, body := ask(store, "db=d&epoch=s", statement); brief(t, body) != want {
+			t.Errorf("%s\n got %s\nwant %s", statement, brief(t, body), want)
+		}
+	}
+}

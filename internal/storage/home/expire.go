@@ -18,7 +18,7 @@ import (
 // expirer turns the topology's retention rules into times in the log.
 type expirer struct {
 	chore
-	logged  *cluster.Topology // whose rules were logged last
+	logged  *cluster.Topology // whose rules were logged last, if that is certain
 	at      time.Duration
 	term    uint64
 	inForce atomic.Uint64 // a version of the topology whose rules are in the log
@@ -74,6 +74,7 @@ func (r *replica) expire(ctx context.Context) error {
 	if !topology.Has(cluster.Release6) && slices.ContainsFunc(entry.Rules, func(r state.Rule) bool { return r.ClosedNanos > 0 }) {
 		return cluster.Errorf(cluster.Unavailable, "the clocks have gone back, so the cut-offs stand still until the upgrade is complete")
 	}
+	r.expirer.logged = nil // the entry may take effect although a step below fails
 	index, result, err := r.propose(ctx, &entry, nil)
 	if err != nil || result.Stale { // it is still due
 		return err

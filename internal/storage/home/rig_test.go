@@ -37,6 +37,7 @@ type rig struct {
 	fetching, mostFetching int // calls for the times of a file
 
 	beforeWrite func(ctx context.Context, request []byte) error // if set, it may hold up a part or lose it
+	failCovers  bool
 }
 
 type countingNet struct {
@@ -52,6 +53,9 @@ func (c countingNet) Call(ctx context.Context, to cluster.NodeID, method string,
 		c.rig.fetching++
 		c.rig.mostFetching = max(c.rig.mostFetching, c.rig.fetching)
 		defer func() { c.rig.fetching-- }()
+	}
+	if c.rig.failCovers && method == "control.Propose" && len(request) < 64 { // too short for a topology
+		return nil, cluster.Errorf(cluster.BadRequest, "the cover is lost")
 	}
 	if before := c.rig.beforeWrite; before != nil && method == "home.Write" {
 		if err := before(ctx, request); err != nil {
