@@ -152,7 +152,7 @@ func (a *action) checkNodes(ctx context.Context) error {
 	defer cancel()
 	nodes := a.Control.Topology().Nodes
 	return a.each(len(nodes), func(i int) error {
-		if nodes[i].State == cluster.Removed || nodes[i].State == cluster.Dead {
+		if a.Control.Down(nodes[i]) {
 			return nil
 		}
 		if _, err := call(ctx, a.Service, nodes[i].ID, checkMethod, &a.ticket); isFinal(err) {

@@ -58,6 +58,8 @@ type Client struct {
 	changed   chan struct{} // closed when the topology is replaced
 	contacted bool
 	contact   time.Duration // when the control leader last answered
+
+	absentSince map[cluster.NodeID]time.Duration // since when it has called each absent, with no break
 }
 
 // rounds are the calls that a node's reads and covers share.

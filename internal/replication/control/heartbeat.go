@@ -74,21 +74,18 @@ func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) erro
 		if hold = false; err != nil {
 			return nil, err
 		}
-		c.cfg.Peers.SetAbsent(reply.Absent)
+		c.setAbsent(reply.Absent)
 		return &reply.News, nil
 	})
 	if err != nil && ctx.Err() != nil && c.Topology().IsLarge() && c.cfg.Runtime.Now()-began > 2*period+time.Second {
 		return errOverslept
 	}
 	if c.router.Beat(leader, err); err != nil {
-		c.cfg.Peers.SetAbsent(nil)
+		c.setAbsent(nil)
 		return err
 	}
 	return c.hear(n)
 }
-
-// Absent reports whether the control leader lately said that a node's heartbeats are overdue.
-func (c *Client) Absent(node cluster.NodeID) bool { return c.cfg.Peers.Absent(node) }
 
 // askAnyNode finds the control group after all the replicas that this node knew have been replaced.
 func (c *Client) askAnyNode(ctx context.Context, limit time.Duration) {

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
@@ -261,6 +263,52 @@ func TestRemovalEndsOnSlowDisks(t *testing.T) {
 				m.Disk.Reads.Latency = 6 * time.Second
 			}
 			r.Await(10*time.Minute, func() error { return r.changeNode(leaver, admin.Remove) })
+		})
+	})
+}
+
+func TestADrainedNodeThatIsDownHoldsUpNoOffloading(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{4}, func(r *rig) {
+			r.writeHistory()
+			down := r.Any()
+			down.Retire()
+			r.Sleep(r.deadAfter + 5*time.Second)
+			r.Must(r.changeNode(down, admin.Drain))
+			for _, change := range []admin.OffloadChange{offloadTo(coldStore), {TakeOver: true}, {Off: true}} {
+				r.Must(r.changeOffload(r.Any(), change))
+				r.awaitOffload(r.Any())
+			}
+			r.requireHistory()
+		})
+	})
+}
+
+// A short silence is not enough, since the older node may still be pruning.
+func TestBackupsAreLeftToAnOlderDrainedNodeOnlyUntilItWouldBeDead(t *testing.T) {
+	size := shape{nodes: 4, groups: 2, windows: 2, release: cluster.Release5}
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
+			backUp := func() error {
+				_, err := r.act(backups.Request{Action: backups.Create}, time.Minute, ignoreProgress)
+				return err
+			}
+			r.writeHistory()
+			old := r.Machines[3]
+			r.roll(r.Machines[:3], cluster.NewestVersion)
+			r.Must(r.changeNode(old, admin.Drain))
+			r.Sleep(time.Minute)
+			old.Kill() // an earlier absence does not count
+			r.Sleep(r.deadAfter + 5*time.Second)
+			old.Start()
+			r.Sleep(10 * time.Second)
+			old.Retire()
+			for dead := r.World.Now() + r.deadAfter; r.World.Now() < dead; r.Sleep(time.Second / 2) {
+				if err := backUp(); r.World.Now() < dead && !strings.Contains(fmt.Sprint(err), "until all nodes are upgraded") {
+					r.World.Failf("a backup beside the older node gives %v", err)
+				}
+			}
+			r.Await(10*time.Second, backUp)
 		})
 	})
 }

@@ -114,10 +114,7 @@ func (r *replica) finishSplit(ctx context.Context, t *cluster.Topology) error {
 		return err
 	}
 	// A replica that starts later than this must hear from both others first, as after a restart.
-	live := slices.DeleteFunc(slices.Clone(t.Groups[child].Replicas), func(n cluster.NodeID) bool {
-		state := t.Node(n).State // a draining node is never declared dead
-		return state == cluster.Dead || state == cluster.Draining && r.svc.Control.Absent(n)
-	})
+	live := slices.DeleteFunc(slices.Clone(t.Groups[child].Replicas), func(n cluster.NodeID) bool { return r.svc.Control.Down(t.Node(n)) })
 	for began := r.svc.Runtime.Now(); !r.svc.runsOn(ctx, child, live); {
 		if r.svc.Runtime.Now()-began > birthPatience || sched.Sleep(ctx, r.svc.Runtime, birthPause) != nil {
 			return nil

@@ -147,7 +147,7 @@ func (s *Service) apartFromBackups(ctx context.Context, at cluster.OffloadStore)
 }
 
 func (s *Service) probeAll(ctx context.Context, req *probeRequest) error {
-	nodes := liveHolders(s.Control.Topology())
+	nodes := s.liveHolders()
 	return sched.Each(s.Runtime, len(nodes), askWidth, func(i int) error {
 		_, err := call(ctx, s, nodes[i].ID, probeMethod, req)
 		return err

@@ -70,7 +70,7 @@ func (s *Service) serveProgress(ctx context.Context, req *progressRequest) (*Pro
 
 // Caches sums up those of the nodes that answer, and says which of those cannot read the store.
 func (s *Service) Caches(ctx context.Context) *Progress {
-	nodes := liveHolders(s.Control.Topology())
+	nodes := s.liveHolders()
 	p, _ := s.sum(len(nodes), func(i int) (*Progress, error) { return call(ctx, s, nodes[i].ID, cacheMethod, &rpc.Empty{}) })
 	p.Troubles = slices.Compact(slices.Sorted(slices.Values(p.Troubles))) // several may have found the same damage
 	return p
@@ -94,13 +94,13 @@ func (s *Service) serveCache(ctx context.Context, _ *rpc.Empty) (*Progress, erro
 
 // Leftovers counts the copies that live nodes have yet to remove of offloaded windows.
 func (s *Service) Leftovers(ctx context.Context) (int64, error) {
-	nodes := liveHolders(s.Control.Topology())
+	nodes := s.liveHolders()
 	p, err := s.sum(len(nodes), func(i int) (*Progress, error) { return call(ctx, s, nodes[i].ID, leftoversMethod, &rpc.Empty{}) })
 	return p.Leftovers, err
 }
 
-func liveHolders(t *cluster.Topology) []cluster.Node {
-	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n cluster.Node) bool { return n.Gone() || n.VoterOnly })
+func (s *Service) liveHolders() []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(s.Control.Topology().Nodes), func(n cluster.Node) bool { return s.Control.Down(n) || n.VoterOnly })
 }
 
 func (s *Service) serveLeftovers(ctx context.Context, _ *rpc.Empty) (*Progress, error) {
