@@ -179,11 +179,14 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*re
 	if _, err := a.Control.ReadCut(ctx); err != nil {
 		return cluster.Restore{}, err
 	}
-	before := a.Control.Topology().Restore
-	begun := func(r cluster.Restore) bool {
-		return r.Backup == c.ID && (r.Unfinished || a.req.Attempt == strconv.FormatUint(r.Run, 10))
+	begun := func(t *cluster.Topology) bool {
+		r := t.Restore
+		own := a.req.Attempt == strconv.FormatUint(r.Run, 10) || a.req.Attempt != "" && t.RestoreEndedBy == a.attemptOn(r)
+		return r.Backup == c.ID && (r.Unfinished || own)
 	}
-	if begun(before) {
+	first := a.Control.Topology()
+	before := first.Restore
+	if begun(first) {
 		return before, nil
 	}
 	if before.Unfinished {
@@ -218,11 +221,17 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*re
 		}
 		return nil
 	})
-	run := a.Control.Topology().Restore
-	if begun(run) { // perhaps by another node, whose points the check has found
+	last := a.Control.Topology()
+	run := last.Restore
+	if begun(last) { // perhaps by another node, whose points the check has found
 		return run, nil
 	}
 	return run, cmp.Or(err, fmt.Errorf("another restore, of backup %s, has just begun", run.Backup))
+}
+
+// attemptOn is a hash of a restore and the request's attempt. It identifies a client that has heard no progress, and so lacks the Run.
+func (a *action) attemptOn(r cluster.Restore) uint64 {
+	return keyOf(r.Backup, strconv.FormatUint(r.Run, 10), a.req.Attempt)
 }
 
 // chooseSlice takes the backup's length of a window, unless the cluster still has files of deleted points in its own.
@@ -248,7 +257,11 @@ func (a *action) endRestore(ctx context.Context, run uint64) error {
 			if t.Restore.Unfinished && len(t.Retention) > 0 { // only a node of an older release lets that happen
 				return cluster.Errorf(cluster.BadRequest, "a retention rule was set during the restore")
 			}
-			t.Restore.Unfinished = t.Restore.Unfinished && t.Restore.Run != run
+			if t.Restore.Unfinished && t.Restore.Run == run {
+				if t.Restore.Unfinished = false; t.Has(cluster.Release61) {
+					t.RestoreEndedBy = a.attemptOn(t.Restore)
+				}
+			}
 			return nil
 		})
 	})

@@ -31,6 +31,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
 | [short_holder_leaves_two_copies](short_holder_leaves_two_copies.md): Below eight nodes, one short disk leaves new slices with two copies | open |  |
+| [short_restore_refused_after_failover](short_restore_refused_after_failover.md): A short restore was refused after it had succeeded | partly fixed |  |
 | [split_fails_long_replacement](split_fails_long_replacement.md): A split fails a long replacement | open |  |
 | [stand_in_for_two_holds_whole_series](stand_in_for_two_holds_whole_series.md): With two short holders, a stand-in can hold the whole of a series | open |  |
 | [whole_series_uneven_domains](whole_series_uneven_domains.md): One node can store a whole series | open | K30 |
@@ -136,6 +137,8 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [device_named_na_merged](device_named_na_merged.md): `import` merged two devices if one was named `NA` or `-` | fixed |  |
 | [distinct_strings_pass_memory](distinct_strings_pass_memory.md): Strings were fetched before memory was reserved for them | fixed |  |
 | [down_node_gets_formula_refused](down_node_gets_formula_refused.md): A formula was refused while a node was down, or by chance | fixed |  |
+| [drained_down_node_blocks_offload](drained_down_node_blocks_offload.md): A drained node that was down blocked changes of offloading | fixed |  |
+| [drained_old_node_stops_backups](drained_old_node_stops_backups.md): A drained node of 0.5.0 that was down stopped all backups | fixed |  |
 | [dropped_copy_fetches_file](dropped_copy_fetches_file.md): A chart whose copy of a run was dropped fetched the whole file | fixed | new |
 | [dropped_plans_lose_series](dropped_plans_lose_series.md): A chart or aggregate could lack whole series | fixed |  |
 | [earlier_delete_drops_left_writes](earlier_delete_drops_left_writes.md): An earlier delete dropped the posts that came while a cluster restarted | fixed |  |

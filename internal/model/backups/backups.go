@@ -28,7 +28,7 @@ type Request struct {
 	Backup string `json:"backup,omitempty"`
 	// BusyRate is the bytes a second that a node may move while it serves queries.
 	BusyRate int64 `json:"busy_rate,omitempty"`
-	// Attempt is that of the last Progress, when a request is repeated because its node has failed.
+	// Attempt is that of the last Progress, when a request is repeated because its node has failed. At first it is random, or empty.
 	Attempt string `json:"attempt,omitempty"`
 
 	Recheck  bool `json:"recheck,omitempty"`   // Create: read the files that the store has already, and replace damaged ones

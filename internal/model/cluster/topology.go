@@ -88,6 +88,9 @@ type Topology struct {
 	// RuleOriginsKnown says that RestoredRules lacks none. It needs Release61.
 	RuleOriginsKnown bool `msg:",omitempty"`
 
+	// RestoreEndedBy is a hash of a Restore and of the attempt that ended it. It needs Release61.
+	RestoreEndedBy uint64 `msg:",omitempty"`
+
 	// SharedBefore has, for each group, the first window that must have holders of its own. Those from 1970 until then
 	// share theirs. Replace the list rather than change it.
 	SharedBefore []int64

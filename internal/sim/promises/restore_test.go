@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -370,4 +371,46 @@ func (r *rig) startRestore(m *sim.Machine, selectors []string, report func(backu
 		}
 		return err
 	}
+}
+
+// repeatUnheardRestore ends a restore, and repeats it as a client does that has heard nothing from a node that then failed.
+func (r *rig) repeatUnheardRestore() error {
+	restore := func(attempt string) error {
+		_, err := r.act(backups.Request{Action: backups.Restore, Attempt: attempt}, time.Minute, ignoreProgress)
+		return err
+	}
+	r.writeAndBackUp()
+	points := r.countVia(r.Any())
+	for _, attempt := range []string{"earlier", "", "latest"} {
+		r.deleteAllVia(r.Any())
+		r.Must(restore(attempt))
+		for _, other := range []string{"", "another"} {
+			if err := restore(other); !cluster.Is(err, cluster.BadRequest) {
+				r.World.Failf("attempt %q after %q gives %v", other, attempt, err)
+			}
+		}
+		if attempt != "earlier" && restore("earlier") == nil {
+			r.World.Failf("an earlier attempt passes for %q", attempt)
+		}
+	}
+	err := restore("latest")
+	if back := r.countVia(r.Any()); back != points {
+		r.World.Failf("%d points of %d came back", back, points)
+	}
+	return err
+}
+
+func TestARestoreWhoseAnswerWasLostSucceedsWhenRepeated(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) { r.Must(r.repeatUnheardRestore()) })
+	})
+}
+
+func TestARestoreWhoseAnswerWasLostInAnUpgradeSucceedsWhenRepeated(t *testing.T) {
+	var outcome error
+	size := shape{nodes: 3, groups: 2, windows: 2, release: cluster.Release6}
+	if result := simulateShape(1, func(*sim.World) shape { return size }, func(r *rig) { outcome = r.repeatUnheardRestore() }); result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "short_restore_refused_after_failover", outcome, `.*the cluster is not empty.*`)
 }
