@@ -12,6 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // storeFlags say how the nodes reach a store of backups.
@@ -161,7 +162,7 @@ type backupPruneCommand struct {
 
 func (c *backupPruneCommand) Run(ctx context.Context, parent *backupCommand) error {
 	result, err := parent.act(ctx, parent.To, backups.Request{
-		Action: backups.Prune, Keep: int(c.Keep), KeepWithin: time.Duration(c.KeepWithin), Backup: c.Backup, Unlisted: c.Unlisted, DryRun: !c.Yes,
+		Action: backups.Prune, Keep: int(c.Keep), KeepWithin: time.Duration(c.KeepWithin), Backup: c.Backup, Unlisted: c.Unlisted, DryRun: chart.DryRun(!c.Yes),
 	})
 	if err == nil && len(result.Backups) > 0 {
 		err = printBackups(result.Backups)

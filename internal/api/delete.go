@@ -32,7 +32,7 @@ type deleteJSON struct {
 	Series []json.RawMessage `json:"series"`
 	Start  chart.Bound       `json:"start"`
 	End    chart.Bound       `json:"end"`
-	DryRun bool              `json:"dry_run"`
+	DryRun chart.DryRun      `json:"dry_run"`
 	ID     string            `json:"id"`
 }
 
@@ -64,7 +64,7 @@ func (in *deleteJSON) parse(now time.Time) (*chart.Deletion, error) {
 	if len(in.ID) > maxDeleteIDBytes {
 		return nil, badField("id", "it has %d bytes, and the limit is %d", len(in.ID), maxDeleteIDBytes)
 	}
-	d := &chart.Deletion{Selectors: scope.Selectors, Exact: scope.Exact, Start: times.Start, End: times.End, DryRun: in.DryRun, ID: in.ID}
+	d := &chart.Deletion{Selectors: scope.Selectors, Exact: scope.Exact, Start: times.Start, End: times.End, DryRun: bool(in.DryRun), ID: in.ID}
 	digest := xxhash.New()
 	_, _ = fmt.Fprintf(digest, "%q %q %q %q", slices.Sorted(slices.Values(d.Selectors)),
 		slices.SortedFunc(slices.Values(d.Exact), series.Compare), asAsked(in.Start.Text, d.Start), asAsked(in.End.Text, d.End))

@@ -10,6 +10,8 @@ func TestNoAdministrativeChangeIgnoresASetting(t *testing.T) {
 	for _, c := range []struct{ path, body, want string }{
 		{"retention?dry_run=true", `{"keep_ns":1}`, "query string"},
 		{"retention", `{"keep_ns":1} {"selector":"a"}`, "more text follows"},
+		{"delete", `{"series":["power"],"dry_run":null}`, "dry_run is null"},
+		{"backup", store + `"action":"prune","keep":1,"dry_run":null}`, "dry_run is null"},
 		{"backup?dry_run=true", store + `"action":"prune","keep":1}`, "query string"},
 		{"backup", store + `"action":"prune","keep":1},"dry_run":true}`, "more text follows"},
 		{"backup", store + `"action":"restore","dry_run":true}`, "dry_run does not go"},

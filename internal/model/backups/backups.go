@@ -37,7 +37,7 @@ type Request struct {
 	Keep       int           `json:"keep,omitempty"`           // Prune: so many of the cluster's newest stay
 	KeepWithin time.Duration `json:"keep_within_ns,omitempty"` // Prune: and those this close to its newest
 	Unlisted   bool          `json:"unlisted,omitempty"`       // Prune: also drop the backups of earlier releases that are not listed, so that their files can go
-	DryRun     bool          `json:"dry_run,omitempty"`        // Prune
+	DryRun     chart.DryRun  `json:"dry_run,omitempty"`        // Prune
 
 	Selectors []string    `json:"series,omitempty"` // Restore: only these, into a live cluster
 	Start     chart.Bound `json:"start,omitzero"`

@@ -24,7 +24,7 @@ func (r *Request) CheckFields() error {
 		{"keep", r.Keep != 0, []Action{Prune}},
 		{"keep_within_ns", r.KeepWithin != 0, []Action{Prune}},
 		{"unlisted", r.Unlisted, []Action{Prune}},
-		{"dry_run", r.DryRun, []Action{Prune}},
+		{"dry_run", bool(r.DryRun), []Action{Prune}},
 		{"series", len(r.Selectors) > 0, []Action{Restore}},
 		{"start", r.Start != chart.Bound{}, []Action{Restore}},
 		{"end", r.End != chart.Bound{}, []Action{Restore}},

@@ -95,3 +95,14 @@ func (r Range) String() string {
 }
 
 func formatTime(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
+
+// DryRun is the field of a request that keeps it from erasing.
+type DryRun bool
+
+// UnmarshalJSON refuses null, which may be an unset variable.
+func (d *DryRun) UnmarshalJSON(data []byte) error {
+	if string(data) == "null" {
+		return errors.New("dry_run is null: give true or false, or leave it out")
+	}
+	return json.Unmarshal(data, (*bool)(d))
+}

@@ -94,7 +94,7 @@ func (s *server) logBackups(r *http.Request, req *backups.Request, result *backu
 		log.Warn("administrative change failed", "error", err)
 	case req.Abandon:
 		log.Info("administrative change", "abandon", true)
-	case req.Action != backups.List && !req.DryRun:
+	case req.Action != backups.List && !bool(req.DryRun):
 		var ids []string
 		for _, b := range result.Backups {
 			ids = append(ids, b.ID)
