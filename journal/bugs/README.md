@@ -8,6 +8,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | Bug | State | Also covers |
 |---|---|---|
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
+| [export_rows_follow_storage](export_rows_follow_storage.md): An Arrow export at one token has other bytes after a seal | open |  |
 | [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | partly fixed |  |
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
 | [full_record_drops_unrelated_posts](full_record_drops_unrelated_posts.md): A full record of bars drops posts of other series | open |  |
@@ -22,12 +23,15 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [k38_unread_damage_not_named](k38_unread_damage_not_named.md): An `unavailable` error leaves out damage that nothing has read | partly fixed | K38 |
 | [known_k29_budget_not_kept](known_k29_budget_not_kept.md): Some refusals come after reading | partly fixed |  |
 | [late_points_refuse_long_total](late_points_refuse_long_total.md): Devices with many late points were refused a long total | open |  |
+| [late_writes_hold_up_offloading](late_writes_hold_up_offloading.md): Steady late writes hold up offloading | open |  |
 | [left_behind_note_blocks_old_promotion](left_behind_note_blocks_old_promotion.md): After going back to 0.6.0, a note of 0.6.1 keeps promotions from ending | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
 | [outage_changes_row_of_headings](outage_changes_row_of_headings.md): An outage changes which row passes for the headings | open |  |
+| [prune_sweeps_damaged_stray](prune_sweeps_damaged_stray.md): A prune deletes the files of a damaged backup that the catalogue lacks | open |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
+| [rename_shares_wrong_clock](rename_shares_wrong_clock.md): A rename is misled by a wrong clock that it shares with its node | open |  |
 | [runs_apart_get_chart_refused](runs_apart_get_chart_refused.md): A chart gets 503 while long runs that overlap share no holder | open |  |
 | [separate_devices_refused_a_total](separate_devices_refused_a_total.md): Separate devices that report at times of their own are refused a total | open |  |
 | [short_holder_leaves_two_copies](short_holder_leaves_two_copies.md): Below eight nodes, one short disk leaves new slices with two copies | open |  |

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** It asked its gateway for the time, while groups go by a majority.
 
-**Fix.** Where a rule expires points, the command's own clock must agree within five minutes. No route gives the majority's time, so a command that runs on the very machine whose clock is wrong is still misled. It loses nothing.
+**Fix.** Where a rule expires points, the command's own clock must agree within five minutes. No route gives the majority's time, so a command that runs on the very machine whose clock is wrong is [still misled](rename_shares_wrong_clock.md). It loses nothing.
 
 **Tests.** `TestOneWrongClockDecidesNothing`, under the mutant `rename-two-clocks`.
 
