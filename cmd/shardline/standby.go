@@ -130,7 +130,7 @@ func (c *standbyPromoteCommand) Run(ctx context.Context, parent *standbyCommand)
 	}
 	s, err := parent.await(ctx, func(s *admin.Standby) (bool, error) {
 		if s.From != "" && !s.Promoting {
-			return false, errors.New("an order to follow or an override has called the promotion off: the cluster is still a standby, and can be promoted again")
+			return false, errors.New("an order to follow or an override has called the promotion off: the cluster is still a standby, and can be promoted once it shows a backup")
 		}
 		return s.From == "", nil
 	})

@@ -372,6 +372,7 @@ func (f *follower) release(ctx context.Context, a *action, sb *cluster.Standby) 
 	}
 	_, err := f.editStandby(ctx, sb, func(t *cluster.Topology, last *cluster.Standby) {
 		t.Standby, t.Restore = nil, cluster.Restore{Backup: last.Shown.Backup, Run: t.Version}
+		retention.Disown(t)
 		if last.Overridden {
 			retention.Suspend(t)
 		}

@@ -10,3 +10,4 @@ mutant promotion-slow backup/standby_upgrade.go 'standsIn: true' 'standsIn: fals
 mutant promotion-doubted backup/standby_follow.go 'case next.Shown.Backup == "":' 'case false:' ./internal/sim/promises -run AnOverrideMeets
 mutant promotion-late-doubt model/cluster/standby.go 'sb.Stage == Releasing &&' 'false &&' ./internal/sim/promises -run AnOverrideMeets
 mutant promotion-stale-turn backup/standby_follow.go 'if t.Standby == nil { // another' 'if false { // another' ./internal/sim/promises -run ALateStandIn
+mutant promotion-disowns backup/standby_follow.go 'retention.Disown(t)' '' ./internal/sim/promises -run OfAPromotedStandbyGiveWay
