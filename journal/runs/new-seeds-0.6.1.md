@@ -1,6 +1,6 @@
 # The simulated fault tests on new seeds
 
-353 of the 444 tests that take seeds have had 200 new ones. The other 91 are the dearest, and need about 17 more core-hours. They include most of those with random faults. No run showed lost data or a wrong chart.
+353 of the 444 tests that take seeds have had 200 new ones. The other 91 are the dearest. They have had from 5 to 164, and need about 20 more core-hours. They include most of those with random faults. No run showed lost data or a wrong chart.
 
 ## Seeds 30001 to 30200
 
@@ -27,13 +27,20 @@ These ran with `-tags checked` and `SHARDLINE_SEEDS` on four cores, cheapest tes
 | `AChartWithoutTheStoreNamesAllOffloadedRanges` | Ten | The test: the nodes could serve every point without the store, and the charts were exact. The store now fails before the restart that empties the caches. All 200 then passed |
 | `NoSliceGoesBeforeTheStateIsCopied` | 30061, 30083 | The test: slices that had died earlier went within a second of the fault. It now lets those go first. Seeds 30055 to 30090 then passed |
 
-These have had fewer than 200.
+### The dearest 91
 
-**164 seeds (1):** AQuietNodeWhoseDiskStallsIsGivenUp
+Each had an equal share of three core-hours at `7ccc4df7`, from seed 30001 on: 4,255 runs in all. **None of these failures is mended**, and only the first has a test with its seed.
 
-**40 seeds (1):** SlowSyncsAreNoOverloadAtManyGateways
+| Test that failed | Seeds | What is known |
+|---|---|---|
+| `AFloodOfWhichNothingIsAnsweredStaysRefused`, `LittleOfAFloodThroughManyGatewaysFailsLate` | At least ten | [Open](../bugs/k16_k37_flood_ends_in_timeouts.md). In three more, a light load had one query refused before the flood, which was not traced |
+| `AFloodsFirstWaveHoldsUpNoBystander`, `AFloodUnderManyNamesHoldsUpNoBystander` | 30048 | A bystander's write took 1.9 s, as in an [open bug](../bugs/k24_k26_first_wave.md). Not traced |
+| `Floods` | 30005 | An answer took 1.16 s. Not traced |
+| `GatewaysShareSyncsAtAHubAndOutlastIt` | 30037, 30038 | 1,860 posts took 953 and 964 syncs, where 930 are allowed. Not traced |
+| `ConnectionsThatRecoverOneByOneGiveUpNobody` | 30053 | The test takes it that a leader with a bad link keeps its lead. This one gave way, and was rightly given up 30 s later, while its link was still bad |
+| `OverrideThatFinishesAnotherSucceeds` | 30016 | The test: no kill made the state that it needs |
 
-**1 seed (89):** ABacklogBehindATokenCheckIsNoFlood, AChangeOfLabelCanBeCalledOff, AClusterGrowsWithItsNodesAndFailsNoRequest, ACopyThatItsHolderNeverConfirmedIsShort, ACrashAtEachStepOfATransferLosesNothing, ACrowdThatIgnoresRetryAfterCatchesUp, ACrowdThatObeysRetryAfterGetsThrough, AFleetCatchesUpOnBusyNodesWhateverTheSeed, AFleetCatchesUpOnNodesThatOthersKeepBusy, AFleetThatAPausePutBehindIsNotRefused, AFloodLeavesTheUsualWritesTheirRate, AFloodOfSmallWritesOnSlowSyncsIsStoredOrRefused, AFloodOfWhichNothingIsAnsweredStaysRefused, AFloodOnSlowSyncsIsStillRefused, AFloodThatCannotBeJoinedIsRefusedOnSlowSyncs, AFloodUnderManyNamesHoldsUpNoBystander, AFloodsFirstWaveHoldsUpNoBystander, ALargeClusterRecoversFromAnOutageOfAllItsNodes, ALoneDiskThatWasWronglyBelievedIsGivenUp, AMoveWaitsWhileItsTakersClocksWouldExpirePoints, ANewcomerIsDeadOnlyAfterASilenceOfItsOwn, ANodeAtFaultIsGivenUpOnTime, ANodeThatIsToldToStopLeadsNothing, ANodeWithAThinLinkDoesNotLeadAgain, AQuietNodeWhoseDiskIsSlowIsNotStuck, ARebootMovesNoSlice, ARestoreGoesOnPastASliceThatHasNoCopy, AReturningZoneIsReadyOnlyOnceAllIsSpread, AStallOfALargeClusterIsNotTheEndOfABurst, AStallOfAllDisksGivesUpNobody, AStalledDiskHoldsUpNoRemoval, AStandbyShowsOneWholeBackup, AStoreInTroubleHoldsUpNoLiveWriteAndNoRecentChart, AWedgedLeaderGetsNoWriteRefused, AnAuditFindsAReplicaThatDiffers, AnHeirOnAnOldDiskFindsItsSlices, AnHeirOnAnOldDiskWaitsForTheNodesThatMayHaveItsState, AnHeirThatWasAwayFindsItsSlices, AnHeirThatWasAwayInAnUpgradeFindsItsSlices, AnHeirsOldDiskNeverServes, AnOldLoneDiskCatchesUpThroughItsSeeds, AnOldLoneDiskNeverServes, AnOverrideKeepsATransferThatNoTopologyHas, BackgroundWorkOfALargeClusterFindsTheControlLeader, CellsFollowAClusterThatGrowsAndShrinks, ChangesOfLabelThatAreCalledOffUnderFaults, ChartsThatPiledUpInAPauseAreAnswered, ConnectionsThatRecoverOneByOneGiveUpNobody, CopiesGoWhileMoreSlicesKeepBeingOffloaded, DerivedSeriesUnderFaults, EveryCommandAgainstEveryFaultOfAnObject, EveryJobOutlastsEveryChangeOfMembers, FilesPlacedInABandAreReadAndSpread, Floods, GatewaysCopyTheLabelsOfAllGroupsFromAScout, GatewaysShareSyncsAtAHubAndOutlastIt, InterruptedOverrideIsFinished, LateMessagesAreNoOutage, LevelsAndRefreshesFollowReplacements, LittleOfAFloodThroughManyGatewaysFailsLate, LoneNodeThatIsKilledAsItLeapsGoesOn, LosingAZoneFailsNoRequest, LostMajorityWakesInAnOverride, LostNodeWakesInAnOverride, NoNodeOfACellKeepsASeriesThatSkipsWindows, NoReignBeginsInTheMiddleOfAnOverride, NodesAreReadyAfterAnOverrideFromAnOldDisk, OffloadingUnderFaults, OldCopiesOfTwoRemovedNodesStartTogether, OneOutageInASplitStopsNothing, OneOutageStopsNothing, OneOutageStopsNothingOnColdFiles, OverrideSparesGroupsThatHaveAMajority, OverrideThatFinishesAnotherSucceeds, OverridesThatOverlap, ReopenedClusterServesAtOnce, ReplacementsUnderFaults, SlowLinksAreNoOverload, SplitsUnderFaults, TextUnderFaults, TheSlicesOfANodeThatStaysAwayAreRebuilt, TheSlicesWithTheFewestCopiesAreRestoredFirst, TheStatusNamesAnObjectThatIsDamagedUntilItIsMendedOrDead, TransfersOfOffloadedPointsUnderFaults, TransfersUnderFaults, TwiceThatFloodOfSmallWritesIsRefused, UnevenSlowLinksAreNoOverload, UnsealedPointsWaitForNoDisk, WritesBeginOverUnevenLinks
+**Their seeds:** ABacklogBehindATokenCheckIsNoFlood 74, AChangeOfLabelCanBeCalledOff 50, AClusterGrowsWithItsNodesAndFailsNoRequest 30, ACopyThatItsHolderNeverConfirmedIsShort 29, ACrashAtEachStepOfATransferLosesNothing 31, ACrowdThatIgnoresRetryAfterCatchesUp 20, ACrowdThatObeysRetryAfterGetsThrough 23, AFleetCatchesUpOnBusyNodesWhateverTheSeed 20, AFleetCatchesUpOnNodesThatOthersKeepBusy 20, AFleetThatAPausePutBehindIsNotRefused 21, AFloodLeavesTheUsualWritesTheirRate 101, AFloodOfSmallWritesOnSlowSyncsIsStoredOrRefused 55, AFloodOfWhichNothingIsAnsweredStaysRefused 48, AFloodOnSlowSyncsIsStillRefused 60, AFloodThatCannotBeJoinedIsRefusedOnSlowSyncs 62, AFloodUnderManyNamesHoldsUpNoBystander 95, AFloodsFirstWaveHoldsUpNoBystander 93, ALargeClusterRecoversFromAnOutageOfAllItsNodes 23, ALoneDiskThatWasWronglyBelievedIsGivenUp 34, AMoveWaitsWhileItsTakersClocksWouldExpirePoints 32, ANewcomerIsDeadOnlyAfterASilenceOfItsOwn 50, ANodeAtFaultIsGivenUpOnTime 48, ANodeThatIsToldToStopLeadsNothing 34, ANodeWithAThinLinkDoesNotLeadAgain 26, AQuietNodeWhoseDiskIsSlowIsNotStuck 62, AQuietNodeWhoseDiskStallsIsGivenUp 101, ARebootMovesNoSlice 29, ARestoreGoesOnPastASliceThatHasNoCopy 14, AReturningZoneIsReadyOnlyOnceAllIsSpread 37, AStallOfALargeClusterIsNotTheEndOfABurst 46, AStallOfAllDisksGivesUpNobody 55, AStalledDiskHoldsUpNoRemoval 102, AStandbyShowsOneWholeBackup 12, AStoreInTroubleHoldsUpNoLiveWriteAndNoRecentChart 8, AWedgedLeaderGetsNoWriteRefused 126, AnAuditFindsAReplicaThatDiffers 43, AnHeirOnAnOldDiskFindsItsSlices 60, AnHeirOnAnOldDiskWaitsForTheNodesThatMayHaveItsState 47, AnHeirThatWasAwayFindsItsSlices 61, AnHeirThatWasAwayInAnUpgradeFindsItsSlices 54, AnHeirsOldDiskNeverServes 77, AnOldLoneDiskCatchesUpThroughItsSeeds 64, AnOldLoneDiskNeverServes 69, AnOverrideKeepsATransferThatNoTopologyHas 53, BackgroundWorkOfALargeClusterFindsTheControlLeader 12, CellsFollowAClusterThatGrowsAndShrinks 74, ChangesOfLabelThatAreCalledOffUnderFaults 27, ChartsThatPiledUpInAPauseAreAnswered 23, ConnectionsThatRecoverOneByOneGiveUpNobody 62, CopiesGoWhileMoreSlicesKeepBeingOffloaded 58, DerivedSeriesUnderFaults 97, EveryCommandAgainstEveryFaultOfAnObject 8, EveryJobOutlastsEveryChangeOfMembers 5, FilesPlacedInABandAreReadAndSpread 51, Floods 5, GatewaysCopyTheLabelsOfAllGroupsFromAScout 19, GatewaysShareSyncsAtAHubAndOutlastIt 89, InterruptedOverrideIsFinished 58, LateMessagesAreNoOutage 14, LevelsAndRefreshesFollowReplacements 77, LittleOfAFloodThroughManyGatewaysFailsLate 69, LoneNodeThatIsKilledAsItLeapsGoesOn 11, LosingAZoneFailsNoRequest 15, LostMajorityWakesInAnOverride 71, LostNodeWakesInAnOverride 70, NoNodeOfACellKeepsASeriesThatSkipsWindows 69, NoReignBeginsInTheMiddleOfAnOverride 73, NodesAreReadyAfterAnOverrideFromAnOldDisk 41, OffloadingUnderFaults 13, OldCopiesOfTwoRemovedNodesStartTogether 58, OneOutageInASplitStopsNothing 11, OneOutageStopsNothing 11, OneOutageStopsNothingOnColdFiles 10, OverrideSparesGroupsThatHaveAMajority 86, OverrideThatFinishesAnotherSucceeds 38, OverridesThatOverlap 54, ReopenedClusterServesAtOnce 60, ReplacementsUnderFaults 23, SlowLinksAreNoOverload 65, SlowSyncsAreNoOverloadAtManyGateways 124, SplitsUnderFaults 14, TextUnderFaults 5, TheSlicesOfANodeThatStaysAwayAreRebuilt 107, TheSlicesWithTheFewestCopiesAreRestoredFirst 15, TheStatusNamesAnObjectThatIsDamagedUntilItIsMendedOrDead 55, TransfersOfOffloadedPointsUnderFaults 9, TransfersUnderFaults 8, TwiceThatFloodOfSmallWritesIsRefused 30, UnevenSlowLinksAreNoOverload 43, UnsealedPointsWaitForNoDisk 39, WritesBeginOverUnevenLinks 80
 
 The sections below are of earlier runs of `sim/promises`, on six shared cores.
 

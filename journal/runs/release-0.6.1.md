@@ -89,7 +89,7 @@ The third also read these changes, of which it had written none.
 | Import's blanks (c6a79df9) | As strict within one file, where a refusal that stores nothing takes the place of the answer. Weaker across files, whose devices [merge with no error](../bugs/flux_tags_with_blanks_merge_devices.md). That is now an expected failure |
 | `ClientsFindWarmGateways…`, `AnUnfinishedHeaderGivesWay…` (99d2d296) | As strict. No assertion changed |
 
-A fourth read those changes, and all others from 99d2d296 to 481cf3b8. It passed the table's last column, and found these weaker. **They are not yet mended.** Later changes have had no second reader.
+A fourth read those changes, and all others from 99d2d296 to 481cf3b8. It passed the table's last column, and found these weaker. All but the last have since been mended, as the [closing checks](closing-checks-0.6.1.md#changed-tests) say.
 
 | Test | What it found |
 |---|---|

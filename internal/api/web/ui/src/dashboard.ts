@@ -313,9 +313,10 @@ export class Dashboard {
       return { ...(await fetchBest(question, range, signal, view.live ? held : undefined)), holds };
     });
     const progress: Progress = { shown: 0, failed: 0, retries: false };
+    let denial: unknown;
     const noteRetry = (error: unknown): undefined => {
       progress.retries ||= mayPass(error);
-      progress.signedOut ||= refusedAs(error, "unauthorized");
+      if (refusedAs(error, "unauthorized")) [denial, progress.signedOut] = [error, true];
     };
     const shown = panels.map(async (panel, i) => {
       let annotated: Promise<void> | undefined;
@@ -340,8 +341,15 @@ export class Dashboard {
       await annotated;
     });
     await Promise.all(shown);
-    if (signal.aborted || progress.signedOut || !(view.live || progress.retries)) return;
-    this.later(view.live || RETRY_SECONDS, () => this.load("refreshing"));
+    if (signal.aborted) return;
+    if (denial) {
+      // A chart that came just before would stay, and never be refreshed.
+      for (const panel of panels) panel.fail(denial, view, range);
+      byId("status").textContent = statusLine(
+        { shown: 0, failed: panels.length, retries: false, signedOut: true },
+        view,
+      );
+    } else if (view.live || progress.retries) this.later(view.live || RETRY_SECONDS, () => this.load("refreshing"));
   }
 }
 

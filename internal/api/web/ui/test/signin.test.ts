@@ -66,6 +66,19 @@ pageTest("a sign-in that expires on a live view takes the chart away, and a new 
   assert.equal(page.url(), `${cluster.url}/${VIEW}&live=1`);
 });
 
+pageTest("a sign-in that expires between a chart and what goes with it takes the chart away too", async (page) => {
+  await page.goto(`${cluster.url}/${VIEW}&states=heat&live=1`);
+  await signIn(page);
+  await shows(page, ".legend", "north");
+  await page.route(/api\/v1\/(?!chart)/, (route) =>
+    route.continue({ headers: { ...route.request().headers(), authorization: "Bearer expired" } }),
+  );
+  await page.getByRole("dialog").getByText("That token was refused").waitFor();
+  await page.keyboard.press("Escape");
+  await shows(page, ".message", "Sign in to see this");
+  assert.equal(await page.locator(".legend tr").count(), 0);
+});
+
 pageTest("signing out of a live view forgets the token and the data, and asks nothing more", async (page) => {
   await page.clock.install();
   await page.goto(`${cluster.url}/${VIEW}&live=5`);
