@@ -13,6 +13,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [formula_copies_pass_budget](formula_copies_pass_budget.md): A formula can move more than its budget between nodes | open |  |
 | [full_record_drops_unrelated_posts](full_record_drops_unrelated_posts.md): A full record of bars drops posts of other series | open |  |
 | [held_restart_drops_unrelated_posts](held_restart_drops_unrelated_posts.md): Before version 6, a restart made an unrelated delete drop posts | partly fixed |  |
+| [import_overlooks_title_or_folder](import_overlooks_title_or_folder.md): Import overlooks the title `ignoredst=1` and the folder `ns:turbine=T1` | open |  |
 | [integer_needs_offload_store](integer_needs_offload_store.md): A live integer can need the offload store | open |  |
 | [integral_rounds_at_window_edges](integral_rounds_at_window_edges.md): A line's value at a window's edge is rounded | open |  |
 | [k15_restarted_node_ends](k15_restarted_node_ends.md): A killed node once ended by itself when it was started again | open | K15 |
@@ -26,8 +27,11 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [late_writes_hold_up_offloading](late_writes_hold_up_offloading.md): Steady late writes hold up offloading | open |  |
 | [left_behind_note_blocks_old_promotion](left_behind_note_blocks_old_promotion.md): After going back to 0.6.0, a note of 0.6.1 keeps promotions from ending | open |  |
 | [lone_expiry_late_after_outage](lone_expiry_late_after_outage.md): After a long outage, a lone node expires points late | partly fixed | lone_clock_dip_stalls_retention |
+| [merged_captions_with_words_refused](merged_captions_with_words_refused.md): Sound files with two rows of headings are refused | open |  |
 | [old_delete_drops_posts_in_upgrade](old_delete_drops_posts_in_upgrade.md): Before version 6, an old delete dropped the posts that came during a restart | partly fixed |  |
+| [old_node_gives_standby_a_source](old_node_gives_standby_a_source.md): A node of 0.6.0 gives a half-upgraded standby a source that it does not follow | open |  |
 | [outage_changes_row_of_headings](outage_changes_row_of_headings.md): An outage changes which row passes for the headings | open |  |
+| [page_states_refuse_fleet_of_both_kinds](page_states_refuse_fleet_of_both_kinds.md): The page's States counts a field with numbers and text twice | open |  |
 | [prune_sweeps_damaged_stray](prune_sweeps_damaged_stray.md): A prune deletes the files of a damaged backup that the catalogue lacks | open |  |
 | [quota_blocks_prune](quota_blocks_prune.md): A MinIO bucket that is over its quota cannot be pruned | open |  |
 | [ramped_setpoint_passes_for_dead](ramped_setpoint_passes_for_dead.md): The page takes a ramped setpoint for a dead sensor | open |  |
@@ -149,6 +153,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [emptied_backup_file_passes_for_whole](emptied_backup_file_passes_for_whole.md): A file of no bytes passed for whole | fixed |  |
 | [energy_refused_in_a_zone](energy_refused_in_a_zone.md): A farm's energy was refused with `tz()`, or for some of its turbines | fixed | new |
 | [exact_high_bit_now_refused](exact_high_bit_now_refused.md): Exact tests of a high bit were refused | fixed |  |
+| [expired_sign_in_freezes_live_chart](expired_sign_in_freezes_live_chart.md): A live chart froze if its sign-in expired between two requests | fixed |  |
 | [expired_token_wrong_answer](expired_token_wrong_answer.md): An expired token got 200 with series missing | fixed |  |
 | [export_as_workbook_gains_quotes](export_as_workbook_gains_quotes.md): An export that was saved as a workbook gained quotes | fixed |  |
 | [export_cut_looks_whole](export_cut_looks_whole.md): A cut Arrow stream read as a whole one | fixed |  |
@@ -337,6 +342,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [night_mode_doubles_farm_total](night_mode_doubles_farm_total.md): A farm with a night mode had its yearly total doubled | fixed |  |
 | [no_room_by_anothers_labels](no_room_by_anothers_labels.md): A new device gets `no_room` because of another sender's long labels | fixed | new |
 | [no_room_on_empty_index](no_room_on_empty_index.md): One wide request of history got `no_room` from an empty index | fixed |  |
+| [null_dry_run_deletes](null_dry_run_deletes.md): A delete whose `dry_run` was null erased its points | fixed |  |
 | [numbers_dropped_as_text](numbers_dropped_as_text.md): Import left out cells with digits, and exited with 0 | fixed | unsplit_rows_dropped, open_quote_hides_rows, quoted_word_swallows_cells |
 | [numeric_tag_takes_neighbours_caption](numeric_tag_takes_neighbours_caption.md): A tag of numbers took its neighbour's caption | fixed |  |
 | [offload_around_backups_stops_them](offload_around_backups_stops_them.md): An offload store around the backups stopped them | fixed |  |
@@ -423,6 +429,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 | [ports_handed_out_twice](ports_handed_out_twice.md): Two tests were given the same ports | fixed | new |
 | [post_without_length_gets_204](post_without_length_gets_204.md): A post with no length got 204, and stored nothing | fixed |  |
 | [preview_slow_clock_node_down](preview_slow_clock_node_down.md): The new count of a retention change could be too low | fixed | lone_clock_preview_counts_nothing |
+| [promoted_standby_misjudges_rule_origins](promoted_standby_misjudges_rule_origins.md): A promoted standby took a backup's retention rule for its operator's | fixed |  |
 | [promotion_hides_later_backup](promotion_hides_later_backup.md): A promotion did not name the backups of a source that was put back | fixed |  |
 | [promotion_misses_moved_source](promotion_misses_moved_source.md): A promotion said nothing of a moved source's later backups | fixed |  |
 | [promotion_skips_delete_ids](promotion_skips_delete_ids.md): A promotion skipped its backup's IDs of deletes | fixed |  |

@@ -15,4 +15,4 @@ So does a device whose [quick turns lie within one step of its slow mode](parts_
 To see that, rename the test's tag `mode` to `meter`. The same points are then two meters, and the total that the test calls too high is right. Only the tag's name differs, and no name has a fixed meaning.
 So any rule is wrong for the one device, or refuses the two meters. Only the user can say which tags name a device, as [reducing first](../../docs/reference/influxql.md#series-that-take-turns) does.
 
-**Tests.** `TestEventsUnderAnotherTagAreNotCountedTwice` is expected to fail.
+**Tests.** `TestEventsUnderAnotherTagAreNotCountedTwice` and `TestBurstsWithinAStepDoubleNoShortTotal` are expected to fail.

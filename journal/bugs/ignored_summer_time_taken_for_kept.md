@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestATitleOnSummerTimeIsHeldAgainstTheHeading`, seen to fail.
 
-**Cost.** A title such as `Logger DST: on` needs the flag too.
+**Cost.** A title such as `Logger DST: on` needs the flag too. `ignoredst=1` [is still overlooked](import_overlooks_title_or_folder.md).

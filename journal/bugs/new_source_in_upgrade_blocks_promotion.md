@@ -15,4 +15,4 @@ Leaving the mark out lost: the standby would take the former source's backup for
 
 **Tests.** `TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot`, under `promotion-stand-in`, and `TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks`, under `new-source-in-upgrade`.
 
-**Cost.** Such an order waits for the upgrade, and a promotion that another node ends takes 5 s longer. An override [still leaves the mark](left_behind_note_blocks_old_promotion.md).
+**Cost.** Such an order waits for the upgrade, and a promotion that another node ends takes 5 s longer. A node of 0.6.0 [still takes the order](old_node_gives_standby_a_source.md). An override [still leaves the mark](left_behind_note_blocks_old_promotion.md).

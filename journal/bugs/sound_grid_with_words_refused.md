@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestWordsUnderAnyHeadingAreNoOutage`, seen to fail.
 
-**Cost.** 0.6.0 stored those words as `Pump`.
+**Cost.** 0.6.0 stored those words as `Pump`. [Other sound files are now refused](merged_captions_with_words_refused.md).

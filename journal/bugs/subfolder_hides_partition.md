@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestALabelThatPartitionsAnyTableIsAskedFor`, seen to fail.
 
-**Cost.** A table anywhere below a folder such as `run=7` needs a flag.
+**Cost.** A table anywhere below a folder such as `run=7` needs a flag. One such as `ns:turbine=T1` [is overlooked](import_overlooks_title_or_folder.md).

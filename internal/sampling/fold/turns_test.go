@@ -92,6 +92,21 @@ func TestEventsUnderAnotherTagAreNotCountedTwice(t *testing.T) {
 	knownbug.Expect(t, "events_under_a_tag_count_twice", broken, `the integral is 3473\.09\d*`)
 }
 
+func TestBurstsWithinAStepDoubleNoShortTotal(t *testing.T) {
+	plan, _ := fold.NewPlan(&lineSpecs[0])
+	modes := withModes(drawn("", ""))
+	for i, at := 0, int64(0); at < 60*minute; i++ { // five points at 1 Hz, and then ten at 100 Hz
+		mode := min(i%15/5, 1)
+		at += []int64{1e9, 1e7}[mode]
+		modes[mode].T, modes[mode].V = append(modes[mode].T, at), append(modes[mode].V, 1)
+	}
+	var broken error
+	if rows, err := fold.Local(plan, modes); err == nil && math.Abs(rows[0].Columns[0][0].V-1) > 0.01 {
+		broken = fmt.Errorf("the integral is %.2f, and not 1", rows[0].Columns[0][0].V)
+	}
+	knownbug.Expect(t, "events_under_a_tag_count_twice", broken, `the integral is 2\.00, and not 1`)
+}
+
 // reporters returns devices that report every minute but for some outages.
 func reporters(rng *rand.Rand) []fold.Series {
 	all := drawn(make([]string, 30)...)

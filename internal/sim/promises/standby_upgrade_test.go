@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"testing"
 	"time"
 
@@ -183,4 +184,67 @@ func TestAPromotionDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testin
 		t.Fatal(err)
 	}
 	knownbug.Expect(t, "left_behind_note_blocks_old_promotion", broken, `the topology has the note .*`)
+}
+
+func TestAStandbyThatAnOldNodeGaveAnotherSourceCanBeMended(t *testing.T) {
+	var (
+		past   storeHistory
+		broken error
+	)
+	for seed := range uint64(2) {
+		if made := simulateShape(seed, oneNodeOfTwoGroups, past.addOne); made.Err != nil {
+			t.Fatal(made.Err)
+		}
+	}
+	older, newer := past[0], past[1]
+	if older.made.ID > newer.made.ID {
+		older, newer = newer, older
+	}
+	result := simulateShape(2, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Release6} }, func(r *rig) {
+		s := &secondSite{rig: r, past: past}
+		awaitShown := func(id string) {
+			s.Await(recoveryLimit, func() error {
+				if sb := s.topology().Standby; !sb.Settled || sb.Shown.Backup != id {
+					return fmt.Errorf("the standby is at %+v", sb)
+				}
+				return nil
+			})
+		}
+		order := func(source string, overwrite bool) error {
+			return s.on(s.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+				_, err := n.ChangeStandby(ctx, admin.StandbyChange{From: backupPlace.URL, Cluster: source, Overwrite: overwrite})
+				return err
+			})
+		}
+		s.upgradeAllUnderHold()
+		s.putStore(newer.files)
+		s.Must(s.followVia(s.Any()))
+		awaitShown(newer.made.ID)
+		s.putStore(nil)
+		s.putStore(older.files)
+		s.surely(func(ctx context.Context, n *node.Node) error { // as release 0.6.0 carries out the order
+			return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+				t.Standby.Source, t.Standby.Trouble = older.made.Cluster, ""
+				return nil
+			})
+		})
+		s.Await(recoveryLimit, func() error {
+			if sb := s.topology().Standby; sb.Shown.Backup != older.made.ID && !strings.Contains(sb.Trouble, "--overwrite") {
+				return fmt.Errorf("the standby is at %+v", sb)
+			}
+			return nil
+		})
+		broken = order(older.made.Cluster, true)
+		s.surely(func(ctx context.Context, n *node.Node) error {
+			_, err := n.HoldVersion(ctx, admin.VersionChange{})
+			return err
+		})
+		s.requireVersion(cluster.NewestVersion)
+		s.Must(order(older.made.Cluster, true))
+		awaitShown(older.made.ID)
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "old_node_gives_standby_a_source", broken, `.*a standby can take another source, or go back to an earlier backup, once its upgrade is complete.*`)
 }

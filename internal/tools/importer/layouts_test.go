@@ -462,3 +462,20 @@ func TestAnEmptyColumnWithoutAHeadingRenamesNoOther(t *testing.T) {
 	}
 	knownbug.Expect(t, "outage_changes_row_of_headings", broken, `"T1" is named "p"`)
 }
+
+func TestSoundFilesThatTheLastReleaseLoadsAreNotRefused(t *testing.T) {
+	for _, c := range []struct{ top, cells, own string }{
+		{",,T1,,T2,\nTime,Event,wind,temp,wind,temp", "start,1.5,2.5,3.5,4.5", `column 3 is named "T1 wind" or "wind"`},
+		{"Time,T1,,T2,,\n,power,wind,power,wind,Operator", "1.5,2.5,3.5,4.5,", `column 2 is named "T1 power" or "power"`},
+		{"Time,T1,,,T2,,\n,power,wind,quality,power,wind,quality", "1.5,2.5,good,3.5,4.5,good", `column 2 is named "T1 power" or "power"`},
+		{"Time,wind,Flag,oil,Flag,Comment\nUTC,m/s,,C,,", "1.5,ok,2.5,ok,", `column 2 is named "wind" or "m/s"`},
+		{",T1,,,T2,,\ntime,p,w,state,p,w,state", "1.5,2.5,1,3.5,4.5,0", `column 2 is named "p" or "T1 p"`},
+	} {
+		f := newFakeCluster(t)
+		_, err := f.load(t, c.top+"\n2024-01-01,"+c.cells+"\n", Options{})
+		if err != nil && len(f.points)+len(f.texts) > 0 {
+			t.Errorf("%q is refused, but stored %s and %q", c.top, f, f.texts)
+		}
+		knownbug.Expect(t, "merged_captions_with_words_refused", err, ".*"+c.own+".*")
+	}
+}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -228,4 +230,20 @@ func TestAMappingCanSayThatAFolderIsNoLabel(t *testing.T) {
 	}
 	m.SkipTagCheck = true
 	must(0, f.checkFolders(m, nil))
+}
+
+func TestAPartitionWithAColonMergesNoDevices(t *testing.T) {
+	f := newFakeCluster(t)
+	var refused, broken error
+	for folder, row := range map[string]string{"ns:turbine=T1": "2024-01-01,1", "ns:turbine=T2": "2024-01-02,2"} {
+		path := filepath.Join(t.TempDir(), folder, "data.csv")
+		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+		must(0, os.WriteFile(path, []byte("time,v\n"+row+"\n"), 0o600))
+		_, err := run(t.Context(), f.client, path, nil, Options{})
+		refused = errors.Join(refused, err)
+	}
+	if refused == nil && !strings.Contains(f.String(), "turbine") {
+		broken = fmt.Errorf("stored %s", f)
+	}
+	knownbug.Expect(t, "import_overlooks_title_or_folder", broken, "stored v"+day1+"1"+day2+"2")
 }

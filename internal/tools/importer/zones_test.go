@@ -1,6 +1,11 @@
 package importer
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shardline/shardline/internal/base/knownbug"
+)
 
 func TestImportHasTheZonesOfTheNodes(t *testing.T) {
 	expect(t, "time,v\n2027-01-05 12:00,1\n", zone("America/Winnipeg"), "v 2027-01-05T17:00:00=1")
@@ -59,4 +64,15 @@ func TestWhatAgreesWithAZonesNameLeavesItClear(t *testing.T) {
 	expect(t, chile, zone("America/Santiago"), "v 2024-01-01T15:00:00=1 2024-07-01T16:00:00=2")
 	expect(t, chile, zone("Asia/Singapore"), "!offset of CLST")
 	expect(t, "time,tz,v\n2024-07-01 13:00,NZT,1\n", zone("Pacific/Auckland"), "v 2024-07-01T01:00:00=1")
+}
+
+func TestASettingOfSummerTimeInOneWordIsHeeded(t *testing.T) {
+	const content, want = "ignoredst=1\nTime (Europe/Berlin),v\n2024-07-01 12:00,1\n", "v 2024-07-01T11:00:00=1"
+	expect(t, content, zone("+01:00"), want)
+	f := newFakeCluster(t)
+	var broken error
+	if _, err := f.load(t, content, Options{}); err == nil && f.String() != want {
+		broken = fmt.Errorf("stored %s", f)
+	}
+	knownbug.Expect(t, "import_overlooks_title_or_folder", broken, "stored v 2024-07-01T10:00:00=1")
 }

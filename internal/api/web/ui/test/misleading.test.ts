@@ -3,7 +3,20 @@ import assert from "node:assert/strict";
 import { after, before } from "node:test";
 import type { Browser, Page, Route } from "playwright-core";
 import { formatUTC } from "../src/time";
-import { cost, downloadCSV, HOUR_2010, hover, inked, pageTests, panel, repeat, second, settled, visit } from "./driver";
+import {
+  cost,
+  downloadCSV,
+  expectBug,
+  HOUR_2010,
+  hover,
+  inked,
+  pageTests,
+  panel,
+  repeat,
+  second,
+  settled,
+  visit,
+} from "./driver";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
 let browser: Browser;
@@ -299,4 +312,26 @@ pageTest("a field with numbers and text has a timeline of each", async (page) =>
   );
   await page.reload();
   await check();
+});
+
+/** Writes a field that was the text "1" long ago, and is the number 1 for ten minutes of the hour. */
+async function writeBothKinds(field: string, devices: number) {
+  const lines = (value: string, at: number) => repeat(devices, (d) => `fleet,id=T${d} ${field}=${value} ${second(at)}`);
+  await write(cluster, [lines('"1"', -300 * 86_400), lines("0", 0), lines("1", 600), lines("0", 1200)].flat());
+}
+
+pageTest("a fleet that once sent a state as text keeps its timelines", async (page) => {
+  await writeBothKinds("gear", 150);
+  await visit(page, `panel=${encodeURIComponent('gear{id="T1"}')}&states=gear&${HOUR_2010}`);
+  await cost(page);
+  const text = await page.locator(".panel").innerText();
+  expectBug("page_states_refuse_fleet_of_both_kinds", text.includes("300 series match, and a panel shows 256"));
+});
+
+pageTest("the key keeps a number apart from the same text", async (page) => {
+  await writeBothKinds("stage", 1);
+  await visit(page, `panel=stage&states=stage&${HOUR_2010}`);
+  await cost(page);
+  const key = await page.locator(".states li").allTextContents();
+  expectBug("page_states_refuse_fleet_of_both_kinds", key.join() === "0 50m,1 1h 10m");
 });
