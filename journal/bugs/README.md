@@ -7,6 +7,7 @@ K1 to K39 number the faults that the project's own records showed in release 0.4
 
 | Bug | State | Also covers |
 |---|---|---|
+| [autogen_twins_share_a_group](autogen_twins_share_a_group.md): `GROUP BY *` does not part a device that is written with and without `_rp=autogen` | open |  |
 | [events_under_a_tag_count_twice](events_under_a_tag_count_twice.md): One device that is in two series at once counts as two | open |  |
 | [export_rows_follow_storage](export_rows_follow_storage.md): An Arrow export at one token has other bytes after a seal | open |  |
 | [failed_erasure_drops_post](failed_erasure_drops_post.md): A delete that fails, or a refused replacement before version 6, drops a post | partly fixed |  |

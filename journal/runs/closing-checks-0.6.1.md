@@ -1,5 +1,113 @@
 # The closing checks of release 0.6.1
 
+## The last round, at `39fa7f25`
+
+The release has one later change of its program: the page's [expired sign-in](../bugs/expired_sign_in_freezes_live_chart.md).
+
+### The two checkers
+
+The model that led the fixes ran these. None showed a loss or a wrong answer, but **all four failed**. Each set-up of the independent checker ran once, with `-everyleft`.
+
+| Run | Cores | Lines | Cause |
+|---|---|---|---|
+| Ten minutes of all faults | 4 | Two refused totals | [An open bug](../bugs/late_points_refuse_long_total.md) |
+| Changes of members | 9 | Two refused totals | The same |
+| Cells, renames and offloading | 9 | Twelve writes through healthy nodes got 503, while a node was muted | Not traced. The first three came in the cluster's first seconds, while devices moved |
+| The project's check, with `--tls --tmpfs` | 5 | Overloads held up 341 requests of others, and caused two elections. 20 answers timed out, and 21 charts took a fault for an overload | The host was full, and the cluster's capacity was four dashboards a second |
+| | | After a power cut, a node could not open its disk and ended. That ended the run | Probably the rig's disk. It stays shut if another mount namespace holds it, as the scripts that ran beside it can. A bare loop disk gave the same error in that way |
+
+A tester that wrote no fix checked its own records against the promises, but at `7ccc4df7`. There the project's check passed 21 faults and three overloads.
+It found [one bug](../bugs/split_fails_long_replacement.md), and did not cover wrong clocks, standbys, upgrades or most of security.
+
+### What the fixes cost
+
+The commands and the host are those of the [early runs](release-0.6.1.md#what-the-fixes-cost). No request failed, and all 359 checked series were exact.
+
+| Figure | 0.6.0 | `39fa7f25` |
+|---|---|---|
+| CPU for a dashboard, ms | 42.3, 35.3, 36.9 | 36.0, 34.8, 35.6 |
+| Dashboards at p99, ms | 60, 51, 54 | 51, 49, 55 |
+| The same with a node paused | 249, 53, 59 | 53, 57, 51 |
+| Posts, million points for a CPU-second | 0.95, 0.89, 0.97 | 0.90, 0.86, 0.82 |
+| Posts at p99, ms | 142, 143, 142 | 135, 143, 145 |
+| The slowest post, ms | 195, 159, 161 | 163, 235, 259 |
+| Bulk load, million points a second | 36, 67, 67 | 67, 65, 68 |
+
+Posts stored 4 to 15% fewer points for a CPU-second. Earlier sets were closer, and the cause was not traced. Charts through InfluxQL were not timed.
+
+### The soak
+
+It was **not run** on this commit. Its last whole run is that of the first round, below.
+
+### Who ran the rest
+
+A model that wrote none of the fixes ran these at `39fa7f25`, side by side on 14 cores.
+
+### The scripts of bugs and faults
+
+Of 245 scripts, 238 passed at their first run, and **seven failed**. Of their 74 controls, **one failed**.
+Of the 30 scripts of the last testers and fixers, **nine failed**, and all their controls passed.
+Up to 26 ran at a time on six cores. Twelve ran alone on five, among them `known_k17_posts_never_catch_up`, and all of those passed. Scripts that take an older program got 0.5.0.
+
+| Script | Why it failed | Further runs |
+|---|---|---|
+| `lossy_leader_fails_writes` | One write of 600 got `unavailable`, on full cores | None is recorded |
+| The control of `large_left_write_lost_uncounted` | On full cores, 10 of 24 posts were neither stored nor counted as dropped within its 50 s. The cause was not traced | Alone it passed |
+| `own_entries_hide_a_lost_cut` | The node wrote the deleted `0-cut-ahead` again, and served | It **failed** again alone. It kills the node 5 ms after that file appears, which on a busy host may be before the loss is on record. On idle cores it passed five runs, with 5 to 100 ms |
+| `old_node_gives_standby_a_source` | Its set-up broke, on 0.6.0 | It shows a known issue |
+| `page_states_refuse_fleet_of_both_kinds`, `merged_captions_with_words_refused` | Known issues, listed after this commit | None |
+| `whole_series_uneven_domains`, `late_points_refuse_long_total`, `full_record_drops_unrelated_posts`, `left_behind_note_blocks_old_promotion`, `split_fails_long_replacement` | Known issues | None |
+| `second_restore_in_upgrade_keeps_first_rules` | It stops at the refusal that is its fix | The script that follows the advice passed |
+| `known_k4_upgrade_expires`, `short_windows_at_clock_change`, `unavailable_omits_ranges`, `override_keeps_old_cut`, `override_restarts_healthy_group` | They assume an old design, as in the first round | Their ports are lost, and were **not run** |
+
+The script of the known issue `formula_copies_pass_budget` passed. It depends on placement.
+
+### Imports
+
+| Check | Result |
+|---|---|
+| The eight files with faults of import | Three were stored, and five refused with nothing stored, as in the first round |
+| The folder of real sensor data: 29 files in 32 imports, beside 0.6.0 | Every exit code and every exported point was the same, 7.2 million in all |
+
+### Upgrades and stored formats
+
+`scripts/rolling-upgrade.sh` ran once from each release, on five cores of its own.
+
+| From | Result | Requests during the rolls, of which none failed | Slowest write then, s |
+|---|---|---|---|
+| `c890e7a7` | Every promise was kept | 35,863 | 1.6 |
+| `1cfeeaa3` | The same | 33,785 | 0.9 |
+
+Both trials on a slightly earlier commit **failed**, with 375 and 1,238 failed requests. Those that were read were `overloaded`. They shared three cores with other work, and the load needs four.
+
+This commit wrote the pins of 0.6.1: data, a backup and features. They and the pins of every earlier release opened whole.
+
+### The README
+
+Its own blocks were run on two cores, beginning with empty caches of modules and builds. `go test -timeout 1h ./...` was **not run**.
+
+| Check | Result |
+|---|---|
+| The first command in a fresh clone, with only Go on the `PATH` | It took 210 s on a busy host, where the README says about two minutes. Live charts came 2 s later |
+| "Your own data", from that clone, from `go install` and from a release archive for Linux on x86-64 | All passed, as did the demo of both installed builds. In a trial, `go install` **failed**, as the example's path had not been filled in |
+| `make quick` | Passed in 167 s |
+| Its 48 links | All lead to a file, and to its heading if they name one |
+| The known issues | `TestEveryOpenBugIsAKnownIssueWithATest` **failed**, as the index lacked two files. That is mended |
+
+### Changed tests
+
+The same model read all changes to existing tests from `481cf3b8` to `39fa7f25`. It ran no mutants. These are weaker, and the rest are as strict or follow a change of behaviour.
+
+| Test | What it found |
+|---|---|
+| `AnOutageRenamesNoColumn` | It tries more files, but any with an outage may now be refused, and a column of words may have any name of its own |
+| `TheHeadingsAloneNameTwins` | It is merged into that one. One layout now wants the numbered names of 0.6.0, as in `FlagsBesideSensorsRenameNone` |
+| `ATwinOfWordsRenamesNoOtherColumn` | It is deleted. Its files are now loaded only with a mapping |
+| `DevicesWithManyLatePointsOnOneClockAddUp` | It allowed 5% of refusals. It is rightly an [expected failure](../bugs/late_points_refuse_long_total.md), which takes up to 75% |
+
+`d8391158` and `bc5f0e0e` mend six of the eight rows that the [fourth reader](release-0.6.1.md#changed-tests) left. The flood's expected failure still takes 2,399 failures, but checks the cause of each.
+`RulesAgreeWithAPlainModel` is mended in part: it still trusts `Resumed` on which rule would never apply, and its check of a merger ignores where the rules in force go. The two ported scripts of overrides are not mended.
+
 ## The first round, at `99d2d296`
 
 A model that wrote none of the fixes made these on four cores, while other work filled the rest of the host. They showed no new bug.

@@ -1,9 +1,11 @@
 package influxql
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -55,4 +57,17 @@ func TestALabelMayNameTheDefaultPolicy(t *testing.T) {
 			t.Errorf("%s\n got %s\nwant %s", statement, brief(t, body), want)
 		}
 	}
+}
+
+func TestGroupingByAllTagsPartsADeviceWithAndWithoutThatLabel(t *testing.T) {
+	store := newFakeStore()
+	store.series = nil
+	for _, policy := range []string{"", "autogen"} {
+		store.series = append(store.series, series.Series{Name: "v", Device: series.NewDevice(map[string]string{"_db": "d", "_measurement": "m", "_rp": policy})})
+	}
+	var broken error
+	if _, body := ask(store, "db=d&epoch=s", "SELECT lttb(v, 5) FROM m WHERE time >= 0 AND time < 100s GROUP BY *"); strings.Contains(body, `"error"`) {
+		broken = errors.New(body)
+	}
+	knownbug.Expect(t, "autogen_twins_share_a_group", broken, `.*_rp.* or GROUP BY \*.*`)
 }
