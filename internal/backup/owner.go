@@ -82,7 +82,7 @@ func (a *action) mayChange(ctx context.Context, c *archive.Catalogue, by ledger.
 func (s *Service) leaveToOlderNodes() error {
 	var older []string
 	for _, n := range s.Control.Topology().Nodes {
-		if n.Newest < cluster.Release6 && !s.Control.LongDown(n) { // one that is cut off goes on for a while
+		if n.Newest < cluster.Version5 && !s.Control.LongDown(n) { // one that is cut off goes on for a while
 			older = append(older, n.Name)
 		}
 	}

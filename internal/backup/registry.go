@@ -48,7 +48,7 @@ func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*r
 		}
 	}
 	if len(puts) > 0 {
-		return puts, needs(a.Control.Topology(), cluster.Release6, "boards, tokens or an audit trail")
+		return puts, needs(a.Control.Topology(), cluster.Version5, "boards, tokens or an audit trail")
 	}
 	return nil, nil
 }

@@ -208,7 +208,7 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*re
 		return err
 	}
 	// Release 0.6.0 ends no lockout, and a restore erases no write that slips in. So it does without while a node can go back.
-	err := a.checkThenCommit(ctx, cluster.Release61, check, func(t *cluster.Topology, _ uint64) error {
+	err := a.checkThenCommit(ctx, cluster.Version6, check, func(t *cluster.Topology, _ uint64) error {
 		if err := a.checkStandby(t); err != nil {
 			return err
 		}
@@ -258,7 +258,7 @@ func (a *action) endRestore(ctx context.Context, run uint64) error {
 				return cluster.Errorf(cluster.BadRequest, "a retention rule was set during the restore")
 			}
 			if t.Restore.Unfinished && t.Restore.Run == run {
-				if t.Restore.Unfinished = false; t.Has(cluster.Release61) {
+				if t.Restore.Unfinished = false; t.Has(cluster.Version6) {
 					t.RestoreEndedBy = a.attemptOn(t.Restore)
 				}
 			}

@@ -23,9 +23,9 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 	switch {
 	case err != nil:
 		return err
-	case !t.Has(cluster.Release6):
+	case !t.Has(cluster.Version5):
 		return cluster.Errorf(cluster.BadRequest, "a cluster can follow another once its upgrade is complete: see `shardline admin upgrade`")
-	case t.Standby == nil && t.Common() < cluster.Release61: // release 0.6.0 ends no lockout
+	case t.Standby == nil && t.Common() < cluster.Version6: // release 0.6.0 ends no lockout
 		return cluster.Errorf(cluster.BadRequest, "a cluster can begin to follow once every node runs release 0.6.1 or later: see `shardline admin upgrade`")
 	case t.Standby != nil && orders.Source == "":
 		orders.Source = t.Standby.Source
@@ -55,7 +55,7 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 		}
 	}
 	return s.persistBriefly(ctx, func(ctx context.Context) error {
-		return s.checkThenCommit(ctx, cluster.Release6, func() error { return s.checkMayFollow(ctx, t, min(restoreRun, t.Restore.Run), overwrite) },
+		return s.checkThenCommit(ctx, cluster.Version5, func() error { return s.checkMayFollow(ctx, t, min(restoreRun, t.Restore.Run), overwrite) },
 			func(t *cluster.Topology, epoch uint64) error { return giveOrders(t, &orders, epoch, givenUp) })
 	})
 }
@@ -93,7 +93,7 @@ func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, give
 	if err := takesOrders(t); err != nil {
 		return err
 	}
-	if !t.Has(cluster.Release61) && needsMark(t.Standby, orders.Source, givenUp) {
+	if !t.Has(cluster.Version6) && needsMark(t.Standby, orders.Source, givenUp) {
 		return cluster.Errorf(cluster.BadRequest, "a standby can take another source, or go back to an earlier backup, once its upgrade is complete: see `shardline admin upgrade`")
 	}
 	if t.Standby == nil {
@@ -183,7 +183,7 @@ func (s *Service) Promote(ctx context.Context, stage cluster.StandbyStage) error
 		}
 		return s.Promote(ctx, stage)
 	}
-	if t.Standby == nil && t.Has(cluster.Release6) {
+	if t.Standby == nil && t.Has(cluster.Version5) {
 		if _, err = s.Leaders.Fence(ctx, state.StandbyFence(cut.Clock(), false)); isFinal(err) { // a later order has come
 			return nil
 		}

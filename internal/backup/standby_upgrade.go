@@ -27,7 +27,7 @@ func (o *overdue) after(wait, now time.Duration, so bool) bool {
 func (w *upgradeWatch) look(ctx context.Context, s *Service) {
 	const noteKept = 30 * time.Second // for the command to read it
 	t, now := s.Control.Topology(), s.Runtime.Now()
-	if t.Has(cluster.Release61) {
+	if t.Has(cluster.Version6) {
 		return
 	}
 	ctx, cancel := s.Runtime.WithTimeout(ctx, briefly)

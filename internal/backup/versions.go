@@ -41,9 +41,9 @@ func (p *plan) checkVersion(t *cluster.Topology) error {
 	case at < 0:
 		return nil
 	case series.IsText(p.image.Series[at].Name.Name):
-		return needs(t, cluster.Release6, "text")
+		return needs(t, cluster.Version5, "text")
 	}
-	return needs(t, cluster.Release6, "integers")
+	return needs(t, cluster.Version5, "integers")
 }
 
 func needs(t *cluster.Topology, v cluster.Version, what string) error {

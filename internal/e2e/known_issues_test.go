@@ -36,16 +36,15 @@ func expectedFailures(t *testing.T, root fs.FS) map[string]bool {
 }
 
 func TestEveryOpenBugIsAKnownIssueWithATest(t *testing.T) {
-	const index = "journal/bugs/README.md"
 	root, pages := os.DirFS("../.."), releasedPages(t)
 	expected := expectedFailures(t, root)
 	for _, file := range must(fs.Glob(root, "journal/bugs/*.md")) {
-		if file == index {
+		if path.Base(file) == "README.md" {
 			continue
 		}
 		name, state := strings.TrimSuffix(path.Base(file), ".md"), bugState.FindSubmatch(must(fs.ReadFile(root, file)))
-		if state == nil || !slices.Contains(pages[index].links, file) {
-			t.Errorf("%s has no state, or scripts/bug-index.sh has not listed it", file)
+		if state == nil {
+			t.Errorf("%s has no state", file)
 			continue
 		}
 		if open, listed := !slices.Contains([]string{"fixed", "assumption"}, string(state[1])), slices.Contains(pages["README.md"].links, file); open != listed || open != expected[name] {

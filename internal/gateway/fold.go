@@ -37,8 +37,8 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 
 func foldOnce[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {
 	return serve(ctx, gw, scope, func(ctx context.Context, q *query) (*Answer, error) {
-		spec.Untimed = spec.Untimed && q.topo.Has(cluster.Release6)
-		spec.ExactIncrease = q.topo.Has(cluster.Release61)
+		spec.Untimed = spec.Untimed && q.topo.Has(cluster.Version5)
+		spec.ExactIncrease = q.topo.Has(cluster.Version6)
 		plan, err := fold.NewPlan(&spec)
 		switch {
 		case err != nil:

@@ -111,7 +111,8 @@ type query struct {
 	topo  *cluster.Topology
 	cut   cluster.Cut
 
-	generation uint64 // of the snapshot: see cluster.Placement
+	generation uint64            // of the snapshot: see cluster.Placement
+	metadata   *cluster.Metadata // of the snapshot; set by openSnapshot
 
 	client  string
 	packed  bool     // lines may stay encoded
@@ -215,7 +216,7 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 	held := admission.Held(ctx)
 	gw.limiter.Held(held)
 	gw.farLimiter.Held(held)
-	q.masks = q.topo.Has(cluster.Release6)
+	q.masks = q.topo.Has(cluster.Version5)
 	if gw.queries.Add(1) > maxQueries {
 		q.end()
 		return nil, cluster.Errorf(cluster.Overloaded, "this node has %d queries open; try again shortly", maxQueries)

@@ -13,7 +13,7 @@ import (
 
 // matchesNothing reports whether the query is for text alone, in a cluster that can have none. Older nodes would send their numbers.
 func (q *query) matchesNothing() bool {
-	return q.scope.Kinds == series.OnlyText && !q.topo.Has(cluster.Release6)
+	return q.scope.Kinds == series.OnlyText && !q.topo.Has(cluster.Version5)
 }
 
 // withoutYielding drops the lines of text that yield to numbers, where their fields have any at the snapshot.

@@ -50,8 +50,8 @@ func (q *query) derivedItems() (items []*scan.Item) {
 
 // checkScan refuses what the cluster cannot scan.
 func (q *query) checkScan() error {
-	if !q.topo.Has(cluster.Release6) {
-		return cluster.Errorf(cluster.BadRequest, "formulas, held values, bins, increase, percentiles such as p90 and the operators &, | and ^ need cluster version %d: finish the upgrade first", cluster.Release6)
+	if !q.topo.Has(cluster.Version5) {
+		return cluster.Errorf(cluster.BadRequest, "formulas, held values, bins, increase, percentiles such as p90 and the operators &, | and ^ need cluster version %d: finish the upgrade first", cluster.Version5)
 	}
 	for _, d := range q.scope.Derived {
 		if err := checkDerived(&d); err != nil {

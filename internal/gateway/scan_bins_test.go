@@ -14,7 +14,7 @@ func TestBinsHaveDecimalEdgesAtEitherVersion(t *testing.T) {
 	for _, upgraded := range []bool{false, true} {
 		w := newWorld(1, 3, 2)
 		if !upgraded {
-			w.topo.ClusterVersion = cluster.Release6
+			w.topo.ClusterVersion = cluster.Version5
 		}
 		var times []int64
 		var tenths []float64

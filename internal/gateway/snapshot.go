@@ -62,7 +62,10 @@ func decodeToken(token string, topo *cluster.Topology) (cut cluster.Cut, generat
 
 // openSnapshot sets q.cut to a fresh cut, or to the one that the scope's token names.
 func (q *query) openSnapshot(ctx context.Context) (err error) {
-	defer func() { q.topo = q.gw.cfg.Control.Topology() }() // the cut may have newer groups
+	defer func() {
+		q.topo = q.gw.cfg.Control.Topology() // the cut may have newer groups
+		q.metadata = q.topo.Metadata
+	}()
 	if q.scope.Snapshot != "" {
 		q.cut, q.generation, err = decodeToken(q.scope.Snapshot, q.topo)
 		if err != nil || covers(q.gw.cfg.Control.KnownCut(), q.cut) && q.generation <= q.topo.Generation() {

@@ -69,10 +69,10 @@ func (p *Process) Create(ctx context.Context, c Creation) (Creation, error) {
 	c.Groups, c.Slice = cmp.Or(c.Groups, placement.DefaultGroups(c.Nodes)), cmp.Or(c.Slice, placement.DefaultSlice)
 	t := placement.NewPlacedTopology(p.rt.Rand()|1, nodes, c.Groups, c.Slice, c.PlaceBy)
 	t.FixedGroups = chosen
-	if !t.Has(cluster.Release6) && slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.VoterOnly }) {
+	if !t.Has(cluster.Version5) && slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.VoterOnly }) {
 		return c, cluster.Errorf(cluster.BadRequest, "a node runs an older release, which would give points to one with --voter-only")
 	}
-	if !t.Has(cluster.Release6) && c.PlaceBy != "" {
+	if !t.Has(cluster.Version5) && c.PlaceBy != "" {
 		return c, cluster.Errorf(cluster.BadRequest, "a node runs an older release, which cannot place devices by a label")
 	}
 	err = sched.Each(p.rt, len(nodes), creationWidth, func(i int) (err error) {

@@ -67,7 +67,7 @@ func (p *Process) newClaim(m *membership) *claim {
 		lastSeeds: p.found.record(m.topology.ClusterID, m.id).Seeds,
 	}
 	c.last, c.site = m.runs.last()
-	if c.last.Node == 0 && (m.create || m.saved && !m.topology.Has(cluster.Release5)) { // it has its place, though no runs
+	if c.last.Node == 0 && (m.create || m.saved && !m.topology.Has(cluster.Version4)) { // it has its place, though no runs
 		c.last = run{Node: m.id, Addr: m.topology.Node(m.id).Addr}
 	}
 	if c.last.Node != 0 && c.moves() {

@@ -121,7 +121,7 @@ func (n *Node) checkCopies(ctx context.Context, t *cluster.Topology, member clus
 	began := n.Repair.Removals.Ask(member.ID, n.cfg.Runtime.Now())
 	return sched.Each(n.cfg.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
 		request := &repair.ReleaseRequest{Group: cluster.GroupID(g), Node: member.ID, Within: n.cfg.Runtime.Now() - began}
-		idle := !t.Has(cluster.Release61) && n.isIdle(ctx, t, request.Group)
+		idle := !t.Has(cluster.Version6) && n.isIdle(ctx, t, request.Group)
 		release, err := route.Call(ctx, n.Control.Router(), request.Group, repair.ReleaseMethod, request)
 		switch {
 		case err != nil:

@@ -266,7 +266,7 @@ func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
 
 // noteOverride records that any entry from before now may have been lost.
 func (n *Node) noteOverride(ctx context.Context) error {
-	if !n.Control.Topology().Has(cluster.Release61) {
+	if !n.Control.Topology().Has(cluster.Version6) {
 		return nil
 	}
 	cut, err := n.Control.ReadCut(ctx)

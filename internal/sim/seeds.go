@@ -55,7 +55,7 @@ func Seeds(t *testing.T, quick int, run func(seed uint64) Result) map[string]int
 		if failures.Load() >= maxFailures {
 			return nil
 		}
-		result := run(uint64(first + i))
+		result := runSeed(run, uint64(first+i))
 		if result.Err != nil {
 			failures.Add(1)
 			t.Errorf("seed %d: %v", first+i, result.Err)
@@ -78,7 +78,7 @@ func Seeds(t *testing.T, quick int, run func(seed uint64) Result) map[string]int
 // such bug needs a scripted test too.
 func Replay(t *testing.T, run func(seed uint64) Result, seeds ...uint64) {
 	for _, seed := range seeds {
-		if err := run(seed).Err; err != nil {
+		if err := runSeed(run, seed).Err; err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
@@ -88,7 +88,7 @@ func Replay(t *testing.T, run func(seed uint64) Result, seeds ...uint64) {
 func Repeats(t *testing.T, seeds uint64, run func(seed uint64) Result) {
 	var before uint64
 	for seed := uint64(1); seed <= seeds; seed++ {
-		first, second := run(seed), run(seed)
+		first, second := runSeed(run, seed), runSeed(run, seed)
 		if first.Trace != second.Trace || !maps.Equal(first.Counts, second.Counts) {
 			t.Errorf("seed %d gave trace %x in %d steps, and then %x in %d", seed, first.Trace, first.Counts["steps"], second.Trace, second.Counts["steps"])
 		}
@@ -97,4 +97,13 @@ func Repeats(t *testing.T, seeds uint64, run func(seed uint64) Result) {
 		}
 		before = first.Trace
 	}
+}
+
+// running has a place for each seed that runs. Tests run side by side, and more seeds than cores would only take memory.
+var running = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+func runSeed(run func(seed uint64) Result, seed uint64) Result {
+	running <- struct{}{}
+	defer func() { <-running }()
+	return run(seed)
 }

@@ -18,7 +18,7 @@ mutant join-overtaken gateway/write/load.go 'case joined && IsOvertaken(at.Err):
 mutant align-era storage/state/transfer.go 'if e.Era &&' 'if false &&' ./internal/storage/state -run ADeviceThatReturns
 mutant ready-cutoffs storage/state/transfer.go 's.closeExpired(e.Cutoffs)' '' ./internal/storage/state -run ExpiredWholeKeeps
 mutant join-divided gateway/write/split.go 'if t.IsJoined != nil &&' 'if false &&' ./internal/sim/promises -run AJoinedPartWhoseGroupSplits
-mutant bars-mixed-move storage/regroup/regroup.go 'if t.Common() < cluster.Release61 {' 'if false {' ./internal/sim/promises -run NoDeviceMovesWhile
+mutant bars-mixed-move storage/regroup/regroup.go 'if t.Common() < cluster.Version6 {' 'if false {' ./internal/sim/promises -run NoDeviceMovesWhile
 mutant bars-floor storage/state/bar.go 'if asked(o) &&' 'if false &&' ./internal/sim/promises -run ThatIsInNoCheckpoint
 mutant cut-recalled replication/control/pastcuts.go 'return c.recalled' 'return nil' ./internal/sim/promises -run AGatewayRecalls
 mutant bars-noted storage/home/bar_note.go 'int64(uptime - note.Uptime)' 'int64(uptime - uptime)' ./internal/sim/promises -run ReplicasDateTheirErasures

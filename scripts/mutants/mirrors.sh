@@ -5,7 +5,7 @@ mutant mirror-put-held storage/home/registry.go 'r.state.IsOver(*put.Mirrors)' '
 mutant mirror-trace backup/standby_settle.go 'IfNew: old.Key == ""' 'IfNew: false' ./internal/backup -run LateCopyOfANewToken
 mutant trail-made-way backup/standby_trail.go 'oldest = timeOfEvent(kept[i])' '' ./internal/backup -run ATrailGetsAll
 mutant promotion-stand-in backup/standby_upgrade.go 'Stage == cluster.Releasing' 'Stage > cluster.Releasing' ./internal/sim/promises -run ThatItsLeaderCannot
-mutant follow-mixed backup/standby_orders.go 't.Common() < cluster.Release61' 'false' ./internal/sim/promises -run WouldEndNoLockout
+mutant follow-mixed backup/standby_orders.go 't.Common() < cluster.Version6' 'false' ./internal/sim/promises -run WouldEndNoLockout
 mutant promotion-slow backup/standby_upgrade.go 'standsIn: true' 'standsIn: false' ./internal/sim/promises -run HoweverSlowly
 mutant promotion-doubted backup/standby_follow.go 'case next.Shown.Backup == "":' 'case false:' ./internal/sim/promises -run AnOverrideMeets
 mutant promotion-late-doubt model/cluster/standby.go 'sb.Stage == Releasing &&' 'false &&' ./internal/sim/promises -run AnOverrideMeets

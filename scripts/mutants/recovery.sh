@@ -5,7 +5,7 @@ mutant reign-any-log node/reigns.go '!n.Host.Holds(*confirmed)' 'false' ./intern
 mutant reign-checked-once node/reigns.go 'err != nil { // only now' 'false && err != nil { // only now' ./internal/sim/promises -run OvertakesAClaim
 mutant reign-any-term replication/consensus/reigns.go 's.at(index).Term == at.Term' 'true' ./internal/replication/consensus -run LogHolds
 mutant reign-no-terms replication/control/state.go 's.terms[p.Group] = p.Term' '' ./internal/sim/promises -run AfterAPowerCut
-mutant reign-early-terms replication/control/state.go ' && s.topology.Has(cluster.Release6)' '' ./internal/replication/control -run VersionRises
+mutant reign-early-terms replication/control/state.go ' && s.topology.Has(cluster.Version5)' '' ./internal/replication/control -run VersionRises
 mutant reign-two-claims replication/control/reigns.go 't.Reign(group).Term != c.Former ||' '' ./internal/replication/control -run TwoClaims
 mutant reign-unheard node/replicas.go 'n.Host.Outdate(id, t.Reign(id).Term)' '' ./internal/sim/promises -run HeirNeverComes
 mutant reign-old-index storage/state/labels.go '!cluster.Leapt(index, s.Applied)' 'true' ./internal/storage/state -run HasNoTerm

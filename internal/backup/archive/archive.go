@@ -52,7 +52,7 @@ const beforeRise Upload = 1 << 31
 // NewUpload returns an Upload of a generation, for a cluster at some version.
 func NewUpload(generation uint64, version cluster.Version, random uint64) Upload {
 	u := Upload(generation<<32 | random>>33)
-	if version < cluster.Release6 {
+	if version < cluster.Version5 {
 		u |= beforeRise
 	}
 	return u

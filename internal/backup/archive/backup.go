@@ -52,7 +52,7 @@ type Backup struct {
 }
 
 // VersionOf returns the Version of a cluster's backups. No later one has brought anything that a backup holds.
-func VersionOf(t *cluster.Topology) cluster.Version { return min(t.InUse(), cluster.Release6) }
+func VersionOf(t *cluster.Topology) cluster.Version { return min(t.InUse(), cluster.Version5) }
 
 // Rule is a cluster.RetentionRule, as a Backup spells it.
 type Rule struct {
@@ -122,7 +122,7 @@ func (b *Backup) Summary() backups.Summary {
 
 // format is the former while the cluster can go back to release 0.5.0.
 func (b *Backup) format() int {
-	if b.Version < cluster.Release6 {
+	if b.Version < cluster.Version5 {
 		return formerFormat
 	}
 	return backupFormat

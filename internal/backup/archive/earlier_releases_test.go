@@ -87,14 +87,14 @@ func TestARetiredClustersLastBackupTakesAllItsFilesAlong(t *testing.T) {
 // The cluster has made a backup before its version rose, and has then gone back to the earlier release for one more.
 func TestAHiddenBackupKeepsTheFilesThatItSharesWithThisRelease(t *testing.T) {
 	s := newShelf(t)
-	s.version = cluster.Release5
+	s.version = cluster.Version4
 	s.check(s.backUp(1, 0))
 	hidden := *s.backups[0]
 	hidden.ID, hidden.Catalogued = s.now(), false
 	s.check(hidden.Put(t.Context(), s))
 	s.backups, s.files = append(s.backups, &hidden), append(s.files, s.files[0])
 	s.hide(1)
-	s.version = cluster.Release6
+	s.version = cluster.Version5
 	s.check(s.backUp(1, 1))
 	if plan := s.mustPrune(Policy{Backup: s.backups[0].ID}); len(plan.Dropped) != 1 || !s.whole(1) {
 		t.Errorf("%v is left", s.objects(""))

@@ -41,7 +41,7 @@ type shelf struct {
 // newShelf has a backup of each of the clusters, in that order. Each has a file that all share, and one of its own.
 func newShelf(t *testing.T, clusters ...uint64) *shelf {
 	in, _ := store.Open(backups.Location{URL: "file:///b"}, vfs.NewMem(), sched.Real)
-	s := &shelf{Store: in, t: t, version: cluster.Release6, random: rand.New(rand.NewPCG(1, 1)), before: func(string) {}}
+	s := &shelf{Store: in, t: t, version: cluster.Version5, random: rand.New(rand.NewPCG(1, 1)), before: func(string) {}}
 	for i, id := range clusters {
 		s.check(s.backUp(id, i))
 	}

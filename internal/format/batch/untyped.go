@@ -2,7 +2,7 @@ package batch
 
 import "encoding/binary"
 
-// Untyped returns a Part's Data with all its columns as floats, for a cluster that is not yet at cluster.Release6.
+// Untyped returns a Part's Data with all its columns as floats, for a cluster that is not yet at cluster.Version5.
 func Untyped(data []byte) []byte {
 	if len(data) <= len(magic) || data[len(magic)] != typedVersion {
 		return data

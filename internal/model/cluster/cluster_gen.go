@@ -948,6 +948,76 @@ func (z *Exception) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Field) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Name"
+	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = msgp.AppendString(o, z.Name)
+	// string "Hold"
+	o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+	o = msgp.AppendInt64(o, z.Hold)
+	// string "Unit"
+	o = append(o, 0xa4, 0x55, 0x6e, 0x69, 0x74)
+	o = msgp.AppendString(o, z.Unit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Field) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Name":
+			z.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Name")
+				return
+			}
+		case "Hold":
+			z.Hold, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hold")
+				return
+			}
+		case "Unit":
+			z.Unit, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unit")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Field) Msgsize() (s int) {
+	s = 1 + 5 + msgp.StringPrefixSize + len(z.Name) + 5 + msgp.Int64Size + 5 + msgp.StringPrefixSize + len(z.Unit)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z FileID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -1684,6 +1754,150 @@ func (z *Map) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Map) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Label) + msgp.ArrayHeaderSize + (len(z.Regions) * (12 + msgp.Uint64Size + msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "Fields"
+	o = append(o, 0x82, 0xa6, 0x46, 0x69, 0x65, 0x6c, 0x64, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fields)))
+	for za0001 := range z.Fields {
+		// map header, size 3
+		// string "Name"
+		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Fields[za0001].Name)
+		// string "Hold"
+		o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+		o = msgp.AppendInt64(o, z.Fields[za0001].Hold)
+		// string "Unit"
+		o = append(o, 0xa4, 0x55, 0x6e, 0x69, 0x74)
+		o = msgp.AppendString(o, z.Fields[za0001].Unit)
+	}
+	// string "DeviceLabels"
+	o = append(o, 0xac, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x4c, 0x61, 0x62, 0x65, 0x6c, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeviceLabels)))
+	for za0002 := range z.DeviceLabels {
+		o = msgp.AppendString(o, z.DeviceLabels[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Fields":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fields")
+				return
+			}
+			if cap(z.Fields) >= int(zb0002) {
+				z.Fields = (z.Fields)[:zb0002]
+			} else {
+				z.Fields = make([]Field, zb0002)
+			}
+			for za0001 := range z.Fields {
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fields", za0001)
+					return
+				}
+				for zb0003 > 0 {
+					zb0003--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Fields", za0001)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Name":
+						z.Fields[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fields", za0001, "Name")
+							return
+						}
+					case "Hold":
+						z.Fields[za0001].Hold, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fields", za0001, "Hold")
+							return
+						}
+					case "Unit":
+						z.Fields[za0001].Unit, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fields", za0001, "Unit")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Fields", za0001)
+							return
+						}
+					}
+				}
+			}
+		case "DeviceLabels":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeviceLabels")
+				return
+			}
+			if cap(z.DeviceLabels) >= int(zb0004) {
+				z.DeviceLabels = (z.DeviceLabels)[:zb0004]
+			} else {
+				z.DeviceLabels = make([]string, zb0004)
+			}
+			for za0002 := range z.DeviceLabels {
+				z.DeviceLabels[za0002], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeviceLabels", za0002)
+					return
+				}
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Metadata) Msgsize() (s int) {
+	s = 1 + 7 + msgp.ArrayHeaderSize
+	for za0001 := range z.Fields {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Fields[za0001].Name) + 5 + msgp.Int64Size + 5 + msgp.StringPrefixSize + len(z.Fields[za0001].Unit)
+	}
+	s += 13 + msgp.ArrayHeaderSize
+	for za0002 := range z.DeviceLabels {
+		s += msgp.StringPrefixSize + len(z.DeviceLabels[za0002])
+	}
 	return
 }
 
@@ -3367,8 +3581,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(38)
-	var zb0001Mask uint64 /* 38 bits */
+	zb0001Len := uint32(39)
+	var zb0001Mask uint64 /* 39 bits */
 	_ = zb0001Mask
 	if z.RestoredRules == nil {
 		zb0001Len--
@@ -3449,6 +3663,10 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.OverrideClock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
+	}
+	if z.Metadata == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3739,6 +3957,19 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "OverrideClock"
 			o = append(o, 0xad, 0x4f, 0x76, 0x65, 0x72, 0x72, 0x69, 0x64, 0x65, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.OverrideClock)
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+			// string "Metadata"
+			o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x61, 0x64, 0x61, 0x74, 0x61)
+			if z.Metadata == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Metadata.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Metadata")
+					return
+				}
+			}
 		}
 	}
 	return
@@ -4382,6 +4613,23 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "OverrideClock")
 				return
 			}
+		case "Metadata":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Metadata = nil
+			} else {
+				if z.Metadata == nil {
+					z.Metadata = new(Metadata)
+				}
+				bts, err = z.Metadata.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Metadata")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4466,7 +4714,12 @@ func (z *Topology) Msgsize() (s int) {
 	for za0011 := range z.Reigns {
 		s += z.Reigns[za0011].Msgsize()
 	}
-	s += 14 + msgp.Uint64Size
+	s += 14 + msgp.Uint64Size + 9
+	if z.Metadata == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Metadata.Msgsize()
+	}
 	return
 }
 

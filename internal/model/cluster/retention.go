@@ -15,7 +15,7 @@ func (t *Topology) Raise(v Version) {
 // FormerReading returns the earlier version at which the rules were set, if they may have kept more then.
 // A topology that was never published and names no version only holds some rules, which no earlier release has read.
 func (t *Topology) FormerReading() Version {
-	if (t.Version != 0 || t.ClusterVersion != 0) && !t.Has(Release5) && len(t.Retention) > 0 {
+	if (t.Version != 0 || t.ClusterVersion != 0) && !t.Has(Version4) && len(t.Retention) > 0 {
 		return t.InUse()
 	}
 	return t.FormerRetention

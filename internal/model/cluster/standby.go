@@ -1,6 +1,6 @@
 package cluster
 
-// Standby is how a cluster follows another's backups. It needs Release6.
+// Standby is how a cluster follows another's backups. It needs Version5.
 type Standby struct {
 	URL, Region, Addressing string // of the store
 	Source                  string // the name of the cluster whose backups count
@@ -15,7 +15,7 @@ type Standby struct {
 	Trouble string  // why the latest attempt failed
 
 	Reached BackupMark `msg:",omitzero"` // read it with LastShown, and set it with SetReached
-	// Overridden says that the control group may have forgotten a promotion, and later changes of rules. It needs Release61.
+	// Overridden says that the control group may have forgotten a promotion, and later changes of rules. It needs Version6.
 	Overridden bool `msg:",omitempty"`
 }
 
@@ -29,17 +29,17 @@ type BackupMark struct {
 func (m BackupMark) IsZero() bool { return m == BackupMark{} }
 
 // SetReached changes an unpublished topology. A node of 0.6.0 can clear no field of a topology that has one which it does not know.
-// So until Release61 the mark is left out where Shown says as much.
+// So until Version6 the mark is left out where Shown says as much.
 func (t *Topology) SetReached(mark BackupMark) {
 	sb := t.Standby
-	if sb.Reached = mark; !t.Has(Release61) && mark.Source == sb.Source && mark.Backup == sb.Shown.Backup {
+	if sb.Reached = mark; !t.Has(Version6) && mark.Source == sb.Source && mark.Backup == sb.Shown.Backup {
 		sb.Reached = BackupMark{}
 	}
 }
 
 // LastShown returns the last backup that was shown. No earlier one of its source may follow.
 func (sb *Standby) LastShown() BackupMark {
-	if sb.Shown.Backup != "" && sb.Shown.Backup != sb.Reached.Backup { // as before Release61
+	if sb.Shown.Backup != "" && sb.Shown.Backup != sb.Reached.Backup { // as before Version6
 		return BackupMark{Source: sb.Source, Backup: sb.Shown.Backup}
 	}
 	return sb.Reached
@@ -48,7 +48,7 @@ func (sb *Standby) LastShown() BackupMark {
 // ShowsSource is false from an order to follow another cluster, or to go back, until a round has carried that out.
 func (sb *Standby) ShowsSource() bool { return sb.LastShown().Source == sb.Source }
 
-// Lockout says that groups may be refusing clients' points, since a restore or a standby is about to begin. It needs Release6.
+// Lockout says that groups may be refusing clients' points, since a restore or a standby is about to begin. It needs Version5.
 type Lockout struct {
 	ID   uint64
 	Over bool // all that is left is to let them in again

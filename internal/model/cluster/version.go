@@ -9,10 +9,11 @@ type Version uint16
 const (
 	FirstVersion Version = iota + 1
 	SliceFormat2         // every release that has versions reads that format, so nothing waits for this one
-	Release4             // the calls, log entries and files that came with 0.4.0
-	Release5             // those that came with 0.5.0
-	Release6             // those that came with 0.6.0
-	Release61            // those that came with 0.6.1
+	Version3             // the calls, log entries and files that came with 0.4.0
+	Version4             // those that came with 0.5.0
+	Version5             // those that came with 0.6.0
+	Version6             // those that came with 0.6.1
+	Version7             // those that came with 0.7.0
 
 	// NewestVersion is the newest cluster version that this build knows.
 	NewestVersion Version = iota
@@ -20,7 +21,7 @@ const (
 
 // OldestVersion is the oldest cluster version at which this build works beside older releases. It takes all that came
 // up to it for granted, and raises an older cluster to it at once.
-const OldestVersion = Release5
+const OldestVersion = Version4
 
 // LeastPeer returns the version that another process must know, to share a cluster at v with this build.
 func (v Version) LeastPeer() Version {

@@ -29,7 +29,7 @@ func drop(selector string) Change {
 }
 
 func current(rules []cluster.RetentionRule) *cluster.Topology {
-	return &cluster.Topology{ClusterVersion: cluster.Release5, Nodes: []cluster.Node{{}}, Retention: rules}
+	return &cluster.Topology{ClusterVersion: cluster.Version4, Nodes: []cluster.Node{{}}, Retention: rules}
 }
 
 func TestRetentionChanges(t *testing.T) {
@@ -179,7 +179,7 @@ func TestOnlyACountedChangeRemovesTheGuard(t *testing.T) {
 	bucket := cluster.RetentionRule{Selector: `{_db="plant/long"}`}
 	held := &cluster.Topology{ClusterVersion: cluster.FirstVersion, Retention: []cluster.RetentionRule{guard, bucket, {KeepNanos: 30}}}
 	upgraded, orphaned := held.Next(), held.Next()
-	upgraded.Raise(cluster.Release5)
+	upgraded.Raise(cluster.Version4)
 	orphaned.Retention = slices.Delete(orphaned.Retention, 1, 2) // as 0.3.0 deletes the bucket's rule
 	other := Change{Rule: cluster.RetentionRule{Selector: "wind", KeepNanos: 5}}
 	for name, c := range map[string]struct {
@@ -203,7 +203,7 @@ func TestOnlyACountedChangeRemovesTheGuard(t *testing.T) {
 
 func TestAChangeLeavesTheRulesBeforeItMatched(t *testing.T) {
 	policyOf := func(rules []cluster.RetentionRule) Policy {
-		return NewPolicy(Spell(&cluster.Topology{ClusterVersion: cluster.Release5, Retention: rules}), nil)
+		return NewPolicy(Spell(&cluster.Topology{ClusterVersion: cluster.Version4, Retention: rules}), nil)
 	}
 	rules := rulesOf(`{a=~"x.*"} {_db="plant"} {_db="plant/long"} {b="c"}`)
 	before, longer := policyOf(rules), slices.Clone(rules)

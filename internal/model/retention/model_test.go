@@ -107,8 +107,8 @@ func (m model) keep(rules []cluster.RetentionRule, s series.Series) int64 {
 func (m model) step(t *testing.T, r *rand.Rand, next *cluster.Topology, all []series.Series) (counted bool) {
 	change := Change{Rule: m.newRule(r)}
 	switch n := r.IntN(20); {
-	case n < 2 && !next.Has(cluster.Release5):
-		next.Raise(cluster.Release5)
+	case n < 2 && !next.Has(cluster.Version4):
+		next.Raise(cluster.Version4)
 		return false
 	case n == 2 && len(next.Suspended) == 0 && len(next.Retention) > 1: // the rules of a backup meet those of a new cluster
 		some := r.IntN(len(next.Retention))
@@ -157,7 +157,7 @@ func TestRulesAgreeWithAPlainModel(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 31))
 		before := &cluster.Topology{
-			ClusterVersion: []cluster.Version{cluster.FirstVersion, cluster.Release4, cluster.Release5}[seed%3],
+			ClusterVersion: []cluster.Version{cluster.FirstVersion, cluster.Version3, cluster.Version4}[seed%3],
 			Nodes:          []cluster.Node{{Newest: cluster.NewestVersion}},
 		}
 		for range 3 * (seed % 2) { // an older release has let these in
@@ -165,7 +165,7 @@ func TestRulesAgreeWithAPlainModel(t *testing.T) {
 				before.Retention = append(before.Retention, rule)
 			}
 		}
-		if !before.Has(cluster.Release4) && list(before.Retention).namesBucket() && seed%4 == 1 { // 0.5.0 has run under a hold
+		if !before.Has(cluster.Version3) && list(before.Retention).namesBucket() && seed%4 == 1 { // 0.5.0 has run under a hold
 			before.Retention = list(before.Retention).withGuard()
 		}
 		for range 20 {

@@ -20,7 +20,7 @@ func TestRulesWithoutAClusterAreReadAsTodays(t *testing.T) {
 
 func TestAnUnconfirmedRuleLeavesTheOthersInForce(t *testing.T) {
 	rules := []cluster.RetentionRule{{Selector: `{_db="plant/raw"}`, KeepNanos: 7}, {Selector: "wind", KeepNanos: 3}}
-	policies := Readings(rules, Unconfirmed(&cluster.Topology{Retention: rules, FormerRetention: cluster.Release4}))
+	policies := Readings(rules, Unconfirmed(&cluster.Topology{Retention: rules, FormerRetention: cluster.Version3}))
 	if len(policies) != 2 {
 		t.Fatalf("there are %d readings", len(policies))
 	}

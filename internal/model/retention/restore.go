@@ -27,7 +27,7 @@ func Restore(t *cluster.Topology, backupID string, rules []cluster.RetentionRule
 		}
 	}
 	t.Suspended, t.Retention = merged, nil
-	if t.Has(cluster.Release61) {
+	if t.Has(cluster.Version6) {
 		t.RestoredRules, t.RuleOriginsKnown = list(rules).without(own), known
 	}
 	return nil
@@ -36,13 +36,13 @@ func Restore(t *cluster.Topology, backupID string, rules []cluster.RetentionRule
 // Disown records that all suspended rules came from a backup, as a standby's do.
 func Disown(t *cluster.Topology) {
 	t.RestoredRules, t.RuleOriginsKnown = nil, false
-	if t.Has(cluster.Release61) && len(t.Suspended) > 0 {
+	if t.Has(cluster.Version6) && len(t.Suspended) > 0 {
 		t.RestoredRules, t.RuleOriginsKnown = slices.Clone(t.Suspended), true
 	}
 }
 
 // checkHarmless takes suspended rules that may be the operator's or an earlier backup's, as nothing records that before
-// cluster.Release61. It fails if keeping one could delete points that this backup's rules keep.
+// cluster.Version6. It fails if keeping one could delete points that this backup's rules keep.
 func checkHarmless(doubtful, backup list) error {
 	for _, rule := range doubtful {
 		var theirs int64

@@ -67,9 +67,9 @@ func TestARestoreKeepsTheOrderOfTheOperatorsRules(t *testing.T) {
 }
 
 func TestARestoreKeepsNoShorterRuleOfUnknownOrigin(t *testing.T) {
-	for _, version := range []cluster.Version{cluster.Release6, cluster.Release61} {
+	for _, version := range []cluster.Version{cluster.Version5, cluster.Version6} {
 		for _, last := range []list{nil, rulesOf("other power")} {
-			topology := &cluster.Topology{ClusterVersion: cluster.Release6}
+			topology := &cluster.Topology{ClusterVersion: cluster.Version5}
 			mustRestore(t, topology, rulesOf("power"))
 			topology.ClusterVersion = version
 			mustRestore(t, topology, rulesOf("power")) // which does not make it the operator's
@@ -137,7 +137,7 @@ func TestARestoreShortensNoKeepOrIsRefused(t *testing.T) {
 		}
 		own, backup := newList(r, pool), newList(r, pool)
 		topology := current(own)
-		topology.ClusterVersion = []cluster.Version{cluster.Release6, cluster.Release61}[seed%2]
+		topology.ClusterVersion = []cluster.Version{cluster.Version5, cluster.Version6}[seed%2]
 		for advised := tryRestore(t, topology, backup); advised != ""; advised = tryRestore(t, topology, backup) {
 			if len(backup) == 0 || slices.Equal(own, backup) || own.find(advised) < 0 || drop(advised).Apply(topology) != nil {
 				t.Fatalf("seed %d: %v meets %v, and the advice is to delete %s", seed, own, backup, advised)
@@ -145,7 +145,7 @@ func TestARestoreShortensNoKeepOrIsRefused(t *testing.T) {
 			own, refused = topology.Retention, refused+1
 		}
 		again := topology.Next()
-		if !again.Has(cluster.Release61) { // later, the first may also have been abandoned
+		if !again.Has(cluster.Version6) { // later, the first may also have been abandoned
 			again.Restore.Backup = someBackup
 		}
 		if err := Restore(again, someBackup, backup); err != nil {

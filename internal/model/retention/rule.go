@@ -20,12 +20,12 @@ type Rule struct {
 	// If the rule is Parsed, Conditions say which series it matches, and Selector is only its name.
 	Parsed     bool
 	Conditions []selector.Condition
-	// Current rules are read as since cluster.Release5, and come first. Any others are a list of their own.
+	// Current rules are read as since cluster.Version4, and come first. Any others are a list of their own.
 	Current       bool
 	Yields, Takes bool // see selector.Part
 	// ClosedNanos is how far past KeepFrom points may have expired before the clocks went back. Those times stay closed.
 	ClosedNanos int64
-	Resets      uint64 // the topology's RetentionResets. Both need cluster.Release6.
+	Resets      uint64 // the topology's RetentionResets. Both need cluster.Version5.
 }
 
 // OpenFrom returns the earliest time that cannot have expired.

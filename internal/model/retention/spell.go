@@ -26,7 +26,7 @@ func Readings(list []cluster.RetentionRule, unconfirmed []bool) (policies []Poli
 	if !slices.Contains(unconfirmed, true) {
 		return []Policy{NewPolicy(SpellList(list), nil)}
 	}
-	for _, former := range []cluster.Version{cluster.FirstVersion, cluster.Release4} {
+	for _, former := range []cluster.Version{cluster.FirstVersion, cluster.Version3} {
 		if t := (&cluster.Topology{Retention: list, FormerRetention: former}); slices.Equal(Unconfirmed(t), unconfirmed) {
 			policies = append(policies, NewPolicy(Spell(t), nil))
 		}
@@ -52,13 +52,13 @@ func Unconfirmed(t *cluster.Topology) []bool {
 func mayDiffer(r cluster.RetentionRule, former cluster.Version) bool {
 	return slices.ContainsFunc(spellAtRelease4([]cluster.RetentionRule{r}), func(part Rule) bool {
 		return namesBucket(part) || part.Selector != "" && len(part.Conditions) == 0
-	}) || former < cluster.Release4 && !selector.LoggedAlike(r.Selector)
+	}) || former < cluster.Version3 && !selector.LoggedAlike(r.Selector)
 }
 
 // spellFormer reads a list as a cluster at an earlier version did.
 func spellFormer(v cluster.Version, list []cluster.RetentionRule) []Rule {
 	switch {
-	case v == cluster.Release4:
+	case v == cluster.Version3:
 		return spellAtRelease4(list)
 	case slices.ContainsFunc(spellAtRelease4(list), namesBucket): // older replicas cannot tell which series that protects
 		return slices.Insert(asText(list), 0, Rule{Selector: "{" + series.PolicyLabel + `!=""}`})

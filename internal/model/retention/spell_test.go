@@ -37,7 +37,7 @@ func TestASendersRuleOutlastsTheChangeOfItsLabels(t *testing.T) {
 			database, _ := series.ParseDatabase(bucket, "")
 			today, _ := database.Label("")
 			for _, s := range []series.Series{energy(map[string]string{series.DatabaseLabel: bucket}), {Name: "energy", Device: today}} {
-				for _, v := range []cluster.Version{cluster.Release4, cluster.Release5} {
+				for _, v := range []cluster.Version{cluster.Version3, cluster.Version4} {
 					if got := keepOf(&cluster.Topology{ClusterVersion: v, Retention: rulesOf(c.rules)}, s) - 1; got != int64(want) {
 						t.Errorf("under %s at version %d, %v has rule %d, want %d", c.rules, v, s, got, want)
 					}
@@ -58,14 +58,14 @@ func TestAnUpgradeKeepsTheLongerMeaningUntilItIsConfirmed(t *testing.T) {
 	}{
 		{cluster.FirstVersion, `{_db="plant/raw"}`, raw, 0, 1},
 		{cluster.FirstVersion, `{turbine!~".*-(1)-.*"} `, raw, 2, 1},
-		{cluster.Release4, `{_db="plant"} wind{_db="plant/raw"} `, raw, 3, 1},
-		{cluster.Release4, `{_db="plant/raw"} `, map[string]string{"_db": "plant", "_rp": "raw", "__bucket__": "7"}, 2, 1},
-		{cluster.Release4, `{__bucket__=""} `, raw, 2, 1},
-		{cluster.Release4, "{turbine=~`.*\\Qnorth`} ", raw, 0, 1},
+		{cluster.Version3, `{_db="plant"} wind{_db="plant/raw"} `, raw, 3, 1},
+		{cluster.Version3, `{_db="plant/raw"} `, map[string]string{"_db": "plant", "_rp": "raw", "__bucket__": "7"}, 2, 1},
+		{cluster.Version3, `{__bucket__=""} `, raw, 2, 1},
+		{cluster.Version3, "{turbine=~`.*\\Qnorth`} ", raw, 0, 1},
 	} {
 		topology, s := &cluster.Topology{ClusterVersion: c.from, Retention: rulesOf(c.rules)}, energy(c.labels)
 		keeps := []int64{keepOf(topology, s)}
-		topology.Raise(cluster.Release5)
+		topology.Raise(cluster.Version4)
 		for _, change := range []Change{set("other", 9), {Resume: true}} {
 			keeps = append(keeps, keepOf(topology, s))
 			if !slices.Contains(Unconfirmed(topology), true) {
@@ -83,7 +83,7 @@ func TestAnUpgradeKeepsTheLongerMeaningUntilItIsConfirmed(t *testing.T) {
 
 func TestPlainRulesNeedNoConfirming(t *testing.T) {
 	topology := &cluster.Topology{Retention: rulesOf(`{_db="plant"} wind{site=~"north.*",turbine=~"T1|T2"} power{path="a/b"} `)}
-	topology.Raise(cluster.Release5)
+	topology.Raise(cluster.Version4)
 	if err := set(`{_db="plant/raw"}`, 9).Apply(topology); err != nil || slices.Contains(Unconfirmed(topology), true) {
 		t.Errorf("got %v, %v", Unconfirmed(topology), err)
 	}

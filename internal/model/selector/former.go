@@ -14,7 +14,7 @@ import (
 // Earlier cluster versions read retention rules otherwise, with faults that must stay: replicas of every release have
 // to make the same of a logged rule, and an upgrade must not expire what the old reading kept. Only Respell may also use this file.
 
-// Logged is the selector of a rule before cluster.Release4, whose patterns Prometheus matches.
+// Logged is the selector of a rule before cluster.Version3, whose patterns Prometheus matches.
 type Logged struct {
 	lists    Selector
 	patterns matchers
@@ -52,10 +52,10 @@ func LoggedAlike(text string) bool {
 	return !slices.ContainsFunc(l.patterns, mayBeMisread)
 }
 
-// Release4Bucket stands for series.Bucket in a rule of cluster.Release4, unless the series has such a label.
+// Release4Bucket stands for series.Bucket in a rule of cluster.Version3, unless the series has such a label.
 const Release4Bucket = "__bucket__"
 
-// Release4Selectors returns, for each of a list of rules, the selectors that pick its series at cluster.Release4.
+// Release4Selectors returns, for each of a list of rules, the selectors that pick its series at cluster.Version3.
 // A rule for a database leaves out all of a later rule's buckets, even the series that the later one does not match.
 func Release4Selectors(rules []string) [][]string {
 	selectors := make([][]string, len(rules))

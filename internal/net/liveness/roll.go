@@ -16,7 +16,7 @@ const RollPeriod = 500 * time.Millisecond
 // HeartbeatPeriod grows with the cluster, so that the leader gets at most 250 a second. Older releases expect twice as many.
 func HeartbeatPeriod(t *cluster.Topology) time.Duration {
 	each := 4 * time.Millisecond
-	if !t.Has(cluster.Release6) {
+	if !t.Has(cluster.Version5) {
 		each /= 2
 	}
 	return max(time.Second, time.Duration(len(t.Nodes))*each)

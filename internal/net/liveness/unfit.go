@@ -64,7 +64,7 @@ func (t *Table) HearComplaint(from cluster.NodeID) {
 
 func (t *Table) mayGiveWay() bool {
 	topo := t.topology()
-	return topo != nil && topo.Has(cluster.Release61)
+	return topo != nil && topo.Has(cluster.Version6)
 }
 
 func (t *Table) giveWay(cause string) {

@@ -97,7 +97,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 			Homes: n.Control.WriteHomes, Replace: n.Replace, Batons: n.Leaders,
 			LacksText: func() bool {
 				t := n.Control.Topology()
-				return t != nil && !t.Has(cluster.Release6)
+				return t != nil && !t.Has(cluster.Version5)
 			},
 			Leaderless: func(ctx context.Context) error {
 				_, err := n.Writable(ctx)

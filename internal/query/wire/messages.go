@@ -55,7 +55,7 @@ type Tab struct {
 	Credit  int64
 }
 
-// CreditMethod asks a gateway to raise a Tab to at least the given credit. It needs cluster.Release61.
+// CreditMethod asks a gateway to raise a Tab to at least the given credit. It needs cluster.Version6.
 var CreditMethod = rpc.NewMethod[Tab, Tab]("query.Credit")
 
 // Spec is a stitch.Spec.
@@ -110,7 +110,7 @@ type ResolveRequest struct {
 	Timeout time.Duration
 	Scan    *ScanAsk
 	Kinds   uint8 // a series.Kinds
-	// Strings, if not nil, asks for GroupPlan.Strings in place of plans. It needs cluster.Release6.
+	// Strings, if not nil, asks for GroupPlan.Strings in place of plans. It needs cluster.Version5.
 	Strings *manifest.Wanted
 }
 

@@ -33,7 +33,7 @@ type loan struct {
 }
 
 func (w *Worker) mayBorrow(l *loan) bool {
-	return l.bytes <= longestLoan && w.cfg.Topology().Has(cluster.Release6) && !slices.Contains(l.file.Holders, w.cfg.Net.Self()) &&
+	return l.bytes <= longestLoan && w.cfg.Topology().Has(cluster.Version5) && !slices.Contains(l.file.Holders, w.cfg.Net.Self()) &&
 		!l.file.Offloaded()
 }
 

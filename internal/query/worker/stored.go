@@ -44,7 +44,7 @@ func (s *storedRuns) begin(spec *stitch.Spec, sides Sides) {
 
 // sidesFor returns nil for a level that the gateway may not know.
 func (w *Worker) sidesFor(spec *stitch.Spec) Sides {
-	if level, _ := spec.Level(); level.Wide() && !w.cfg.Topology().Has(cluster.Release6) {
+	if level, _ := spec.Level(); level.Wide() && !w.cfg.Topology().Has(cluster.Version5) {
 		return nil
 	}
 	return w.cfg.Sides

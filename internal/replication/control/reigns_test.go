@@ -20,7 +20,7 @@ func TestTheCutKeepsTermsAndTakesNoneFromBeforeAReign(t *testing.T) {
 
 func TestTheCutHasNoTermsUntilTheVersionRises(t *testing.T) {
 	older := threeNodes()
-	older.ClusterVersion = cluster.Release5
+	older.ClusterVersion = cluster.Version4
 	s := restored(t, FirstSnapshot(older))
 	apply(s, command{Cover: []cluster.Position{{Index: 5, Term: 3}}})
 	if got, err := s.position(0); err != nil || got.Term != 0 {

@@ -103,7 +103,7 @@ func (s *state) raise(positions []cluster.Position) {
 		if int(p.Group) >= len(s.cut) || p.Index < s.cut[p.Group] {
 			continue
 		}
-		if s.topology != nil && s.topology.Has(cluster.Release6) {
+		if s.topology != nil && s.topology.Has(cluster.Version5) {
 			s.terms[p.Group] = p.Term
 		}
 		if quietAfter := p.Index - p.Quiet; quietAfter > s.cut[p.Group] {

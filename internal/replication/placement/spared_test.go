@@ -26,7 +26,7 @@ func checkSpared(t *testing.T, top *cluster.Topology, when string) {
 func TestTheVotersOfALargeClusterHaveNoOtherWork(t *testing.T) {
 	for _, born := range []func(int, int) *cluster.Topology{newLayout, placedLayout} {
 		top := born(199, 3)
-		top.ClusterVersion = cluster.Release6
+		top.ClusterVersion = cluster.Version5
 		if top.Spared() != nil {
 			t.Fatal("199 nodes spare their voters")
 		}
@@ -39,7 +39,7 @@ func TestTheVotersOfALargeClusterHaveNoOtherWork(t *testing.T) {
 			reform(t, top)
 			checkSpared(t, top, "with a former voter "+state.String())
 		}
-		if top.ClusterVersion = cluster.Release6 - 1; top.Spared() != nil {
+		if top.ClusterVersion = cluster.Version5 - 1; top.Spared() != nil {
 			t.Error("an older release would place files otherwise")
 		}
 	}

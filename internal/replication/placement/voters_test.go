@@ -49,13 +49,13 @@ func TestTheControlGroupHasFiveVotersWhereNoDomainWouldHaveThree(t *testing.T) {
 func TestAnUpgradedClusterGrowsToFiveVotersOnceItsVersionHasRisen(t *testing.T) {
 	nodes := make([]cluster.Node, 9)
 	for i := range nodes {
-		nodes[i] = cluster.Node{Domain: fmt.Sprint(i % 3), Newest: cluster.Release5}
+		nodes[i] = cluster.Node{Domain: fmt.Sprint(i % 3), Newest: cluster.Version4}
 	}
 	top := NewTopology(1, nodes, leastGroups, DefaultSlice)
 	if settle(t, top); len(top.Control.Replicas) != 3 {
 		t.Fatalf("the old version has the voters %v", top.Control.Replicas)
 	}
-	top.ClusterVersion = cluster.Release6
+	top.ClusterVersion = cluster.Version5
 	settle(t, top)
 	checkVoters(t, top)
 }

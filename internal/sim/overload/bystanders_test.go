@@ -51,10 +51,12 @@ func (o outcome) late() bool       { return o.took > time.Second }
 func (o outcome) overloaded() bool { return strings.Contains(o.text, `"code":"overloaded"`) }
 
 func TestAFloodsFirstWaveHoldsUpNoBystander(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 12, 24, firstWave(agentWrites(40)))
 }
 
 func TestAFloodUnderManyNamesHoldsUpNoBystander(t *testing.T) {
+	t.Parallel()
 	next, names := agentWrites(40), 0
 	onSeeds(t, 12, 24, firstWave(func() request {
 		req := next()

@@ -9,15 +9,20 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
-func TestAFleetThatAPausePutBehindIsNotRefused(t *testing.T) { catchUpAfterPause(t, 0) }
+func TestAFleetThatAPausePutBehindIsNotRefused(t *testing.T) {
+	t.Parallel()
+	catchUpAfterPause(t, 0)
+}
 
 // The dashboards have a backlog too, and make every message late. Fewer writes would not be any quicker.
 func TestAFleetCatchesUpOnNodesThatOthersKeepBusy(t *testing.T) {
+	t.Parallel()
 	catchUpAfterPause(t, 45*time.Millisecond)
 }
 
 // Every write takes longer than a standing line wants, and a short flood has made the line stand.
 func TestAFloodLeavesTheUsualWritesTheirRate(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 3, 3, func(r *rig) error {
 		next := agentWrites(1000)
 		r.gateways = r.gateways[:1]
@@ -35,6 +40,7 @@ func catchUpAfterPause(t *testing.T, delay time.Duration) { onSeeds(t, 3, 3, cat
 
 // The parts of the groups that a gateway leads are back a round trip before the others.
 func TestTheNearAndFarPartsOfASlowWriteShareOneCut(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 3, 16, func(r *rig) error {
 		next := agentWrites(40)
 		r.Must(r.send(2*time.Second, 20, next).failures())

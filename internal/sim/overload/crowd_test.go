@@ -55,6 +55,7 @@ func (c *crowd) leader() *sim.Machine { return c.Machines[c.topology.Control.Rep
 
 // Messages are so dear here that heartbeats alone take a quarter of the control leader's cores.
 func TestALargeClusterRecoversFromAnOutageOfAllItsNodes(t *testing.T) {
+	t.Parallel()
 	onACrowd(t, 2, func(c *crowd) {
 		for _, cores := range c.cores {
 			cores.Message = 5 * time.Millisecond
@@ -75,6 +76,7 @@ func TestALargeClusterRecoversFromAnOutageOfAllItsNodes(t *testing.T) {
 
 // For a new rule each group's leader calls the control group, and has only its heartbeats to find that one's leader by.
 func TestBackgroundWorkOfALargeClusterFindsTheControlLeader(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(*crowd){
 		"paused": func(c *crowd) { c.leader().Process.Pause() },
 		"killed": func(c *crowd) { c.leader().Kill() },
@@ -106,6 +108,7 @@ func TestBackgroundWorkOfALargeClusterFindsTheControlLeader(t *testing.T) {
 }
 
 func TestGatewaysCopyTheLabelsOfAllGroupsFromAScout(t *testing.T) {
+	t.Parallel()
 	onACrowd(t, 2, func(c *crowd) {
 		c.load(15 * time.Second)
 		scouts := c.topology.Groups[0].Replicas
@@ -120,6 +123,7 @@ func TestGatewaysCopyTheLabelsOfAllGroupsFromAScout(t *testing.T) {
 
 // Seals of all groups at once would meet the backlog that a stall leaves.
 func TestAStallOfALargeClusterIsNotTheEndOfABurst(t *testing.T) {
+	t.Parallel()
 	onACrowd(t, 1, func(c *crowd) {
 		sealed := func() error {
 			for _, m := range c.Machines {

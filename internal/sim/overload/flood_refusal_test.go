@@ -23,6 +23,7 @@ func (r *rig) floodOfMessages() outcomes {
 func (o outcome) failedLate() bool { return o.failed() && (o.late() || !o.overloaded()) }
 
 func TestAFloodThroughManyGatewaysIsRefusedEarly(t *testing.T) {
+	t.Parallel()
 	expectBug(t, "k16_k37_flood_ends_in_timeouts", `\d{1,3} of \d+ failed, .* the first: 503 .*`, 12, 12, func(r *rig) error {
 		return r.floodOfMessages().wantNone("failed, and not by an early refusal", outcome.failedLate)
 	})
@@ -36,6 +37,7 @@ func TestLittleOfAFloodThroughManyGatewaysFailsLate(t *testing.T) {
 }
 
 func TestAFloodOfWhichNothingIsAnsweredStaysRefused(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 12, 12, func(r *rig) error { return r.floodFilledCores().wantFewLate(6) })
 }
 

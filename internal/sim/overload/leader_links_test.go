@@ -62,6 +62,7 @@ func (r *rig) halfCutWindow() (at int64, cut func()) {
 
 // The leader still reaches a follower, so it keeps the lead at first. A late write needs a look-up at one of the holders.
 func TestNoLateWriteFailsWhileALeaderIsCutOffFromHolders(t *testing.T) {
+	t.Parallel()
 	for name, givesWay := range map[string]bool{"it gives way": true, "it leads on": false} {
 		t.Run(name, func(t *testing.T) {
 			onSeeds(t, 7, 1, func(r *rig) error {
@@ -86,6 +87,7 @@ func TestNoLateWriteFailsWhileALeaderIsCutOffFromHolders(t *testing.T) {
 
 // Its files could reach none of their holders.
 func TestALeaderThatIsCutOffFromHoldersGivesWayUntilThatIsMended(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 7, 1, func(r *rig) error {
 		at, cut := r.halfCutWindow()
 		leader := r.bypassLeader()
@@ -110,6 +112,7 @@ func TestALeaderThatIsCutOffFromHoldersGivesWayUntilThatIsMended(t *testing.T) {
 
 // Over a link that loses packets, TCP carries pulses and echoes in time, but less than the writes need.
 func TestNoWriteFailsWhileALeadersLinkCarriesOnlyEchoes(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 5, 1, func(r *rig) error {
 		r.Sleep(5 * time.Second)
 		leader, next := r.bypassLeader(), r.writesOf(20_000)
@@ -121,6 +124,7 @@ func TestNoWriteFailsWhileALeadersLinkCarriesOnlyEchoes(t *testing.T) {
 
 // Its pauses are too short to count as silence, and it answers an echo whenever it runs. A backfill has many steps, and each waits for a pause.
 func TestNoWriteFailsWhileALeaderIsStarved(t *testing.T) {
+	t.Parallel()
 	run := func(r *rig) error {
 		r.Sleep(5 * time.Second)
 		leader, device := r.bypassLeader().Process, 0

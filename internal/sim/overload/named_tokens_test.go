@@ -35,6 +35,7 @@ func (r *rig) useNamedToken() {
 
 // The dashboards wait out the outage in the check of their token, and then reach the limiter all at once.
 func TestABacklogBehindATokenCheckIsNoFlood(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 3, 3, func(r *rig) error {
 		r.loadHistory()
 		r.useNamedToken()

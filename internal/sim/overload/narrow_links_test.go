@@ -153,6 +153,7 @@ func TestANodeWithAThinLinkDoesNotLeadAgain(t *testing.T) {
 
 // A policer may let an echo pass where a write does not.
 func TestNoWriteFailsAsALinkThins(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, nodes, nodes, func(r *rig) error {
 		next := r.writesOf(5000)
 		r.gateways = r.gateways[1:]

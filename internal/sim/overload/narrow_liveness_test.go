@@ -47,6 +47,7 @@ func (r *rig) sendLarge(from *sim.Machine) {
 }
 
 func TestHeartbeatsBehindLostPacketsGiveUpNobody(t *testing.T) {
+	t.Parallel()
 	onSizes(t, allSizes, func(r *rig, _ cluster.NodeID) {
 		r.narrowed = everyNode
 		for _, m := range r.Machines {
@@ -57,6 +58,7 @@ func TestHeartbeatsBehindLostPacketsGiveUpNobody(t *testing.T) {
 }
 
 func TestCallsBehindLostPacketsGiveUpNobody(t *testing.T) {
+	t.Parallel()
 	onSizes(t, allSizes, func(r *rig, leader cluster.NodeID) {
 		r.narrowed = leader
 		r.sendLarge(r.Machines[leader-1])
@@ -65,6 +67,7 @@ func TestCallsBehindLostPacketsGiveUpNobody(t *testing.T) {
 }
 
 func TestConnectionsThatRecoverOneByOneGiveUpNobody(t *testing.T) {
+	t.Parallel()
 	onSizes(t, allSizes, func(r *rig, leader cluster.NodeID) {
 		r.narrowed = leader
 		r.keepsDead()

@@ -13,6 +13,7 @@ import (
 
 // Calls to paused nodes hang, as they would in a long queue.
 func TestWritesGoOnAtOnceAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
 			w, large := r.World, r.writes()
@@ -45,6 +46,7 @@ func TestWritesGoOnAtOnceAfterAnOutage(t *testing.T) {
 
 // Calls to dead nodes fail at once. The writes wait all the same, for the one call to the control group that they share.
 func TestWritesThatWaitForADeadControlGroupAreNoOverload(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
 			w, sent, refused := r.World, 0, 0
@@ -85,6 +87,7 @@ func TestWritesThatWaitForADeadControlGroupAreNoOverload(t *testing.T) {
 
 // A wedged leader answers pings, and keeps its leads for two seconds. The writes that wait for it could fill every door.
 func TestAWedgedLeaderGetsNoWriteRefused(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
 			w, victim := r.World, r.Machines[seed%nodes]
@@ -158,6 +161,7 @@ func TestLateMessagesAreNoOutage(t *testing.T) {
 
 // To a node that was paused, all its calls look as if they had waited in a long queue.
 func TestANodeTakesItsOwnPauseForNoOverload(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
 			w := r.World

@@ -89,6 +89,7 @@ func (r *rig) flood(t *testing.T, next func() request, pause bool, chartWait tim
 }
 
 func TestFloods(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(*rig) func() request{
 		"writes": func(r *rig) func() request {
 			for _, c := range r.cores {
@@ -127,6 +128,7 @@ func TestFloods(t *testing.T) {
 
 // Charts whose cost is not yet known are of the smallest class, and fill the workers' places while they wait for the disks.
 func TestUnsealedPointsWaitForNoDisk(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
 			r.loadHistory()
@@ -146,6 +148,7 @@ func TestUnsealedPointsWaitForNoDisk(t *testing.T) {
 
 // A node that has just opened knows no costs, and has nothing in its cache.
 func TestReopenedClusterServesAtOnce(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
 			r.loadHistory()
@@ -165,6 +168,7 @@ func TestReopenedClusterServesAtOnce(t *testing.T) {
 }
 
 func TestUnavailableNamesTheNodesThatItWaitsFor(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateOn(seed, 3, nodes, func(r *rig) {
 			r.loadHistory()

@@ -50,10 +50,12 @@ func TestWritesBeginOverSlowLinks(t *testing.T) {
 // A delay that varies as much as it lasts looks like a queue on the way.
 // These links are so slow that hardly a write ends in time.
 func TestUnevenSlowLinksAreNoOverload(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 3, 16, overUnevenLinks(500*time.Millisecond))
 }
 
 func TestWritesBeginOverUnevenLinks(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 3, 16, overUnevenLinks(250*time.Millisecond))
 }
 

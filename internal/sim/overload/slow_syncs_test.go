@@ -60,12 +60,14 @@ func TestAFloodOnSlowSyncsIsStillRefused(t *testing.T) {
 
 // Messages are most of its work, so once its writes are joined it is about what the cluster can store.
 func TestAFloodOfSmallWritesOnSlowSyncsIsStoredOrRefused(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 3, 3, func(r *rig) error {
 		return r.floodOfSmallWrites(600).wantNone("failed, and not by an early refusal", outcome.failedLate)
 	})
 }
 
 func TestTwiceThatFloodOfSmallWritesIsRefused(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 3, 3, func(r *rig) error {
 		got := r.floodOfSmallWrites(1200)
 		if !slices.ContainsFunc(got, outcome.overloaded) {
@@ -99,6 +101,7 @@ func TestSlowSyncsElsewhereAreNoOverload(t *testing.T) {
 }
 
 func TestSlowSyncsAreNoOverloadAtAGatewayWithNoReplica(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 9, 1, func(r *rig) error {
 		replicas := slices.Concat(r.topology.Control.Replicas, r.topology.Groups[0].Replicas)
 		r.gateways = slices.DeleteFunc(r.gateways, func(m *sim.Machine) bool { return slices.Contains(replicas, m.ID) })[:1]
@@ -111,6 +114,7 @@ func TestSlowSyncsAreNoOverloadAtAGatewayWithNoReplica(t *testing.T) {
 
 // Each write is of another time, as in a shuffled backfill.
 func TestAFloodThatCannotBeJoinedIsRefusedOnSlowSyncs(t *testing.T) {
+	t.Parallel()
 	onSeeds(t, 3, 3, func(r *rig) error {
 		writes := agentWrites(200)
 		next := func() request {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestMembersMoveAndAreReplacedUnderFaults(t *testing.T) {
+	t.Parallel()
 	const quick = 24
 	totals := sim.Seeds(t, quick, tormentMembers)
 	for _, name := range []string{"writes", "moves", "swaps", "moves of all", "replacements", "clones", "copies"} {
@@ -21,7 +22,10 @@ func TestMembersMoveAndAreReplacedUnderFaults(t *testing.T) {
 	}
 }
 
-func TestSeedsWithAddressesRepeat(t *testing.T) { sim.Repeats(t, 2, tormentMembers) }
+func TestSeedsWithAddressesRepeat(t *testing.T) {
+	t.Parallel()
+	sim.Repeats(t, 2, tormentMembers)
+}
 
 // tormentMembers changes addresses and directories while other faults strike. No change needs an operator beyond new flags.
 func tormentMembers(seed uint64) sim.Result {
@@ -224,6 +228,7 @@ func leftBehind(seed uint64, main func(s *site, originals, copies []*sim.Machine
 }
 
 func TestACopyNeverCapturesAMemberThatWasLeftBehind(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return leftBehind(seed, func(s *site, originals, copies []*sim.Machine, last *sim.Machine) {
 			if seed%3 == 0 { // a copy of one node, whose topology has leapt
@@ -259,6 +264,7 @@ func TestACopyNeverCapturesAMemberThatWasLeftBehind(t *testing.T) {
 
 // The copy's first node starts alone, while its original is down and the other members run.
 func TestACopyThatStartsSlowlyTakesNoPlaceInTheOriginal(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 3, func(r *rig) {
 			s, first := &site{rig: r}, int(seed%3)
@@ -284,6 +290,7 @@ func TestACopyThatStartsSlowlyTakesNoPlaceInTheOriginal(t *testing.T) {
 
 // The first three were moved, and not copied. Only the operator can say so.
 func TestAMemberThatWasLeftBehindFollowsItsNewSeeds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 4, func(r *rig) {
 			s, last := &site{rig: r}, r.Machines[3]
@@ -303,6 +310,7 @@ func TestAMemberThatWasLeftBehindFollowsItsNewSeeds(t *testing.T) {
 
 // After a crash the founder could settle in the former site, and no node goes back from a later one.
 func TestNoNodeJoinsASiteThatItsFounderCannotSave(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 3, func(r *rig) {
 			s, founder, joiner := &site{rig: r}, r.Machines[0], r.Machines[1]
@@ -324,6 +332,7 @@ func TestNoNodeJoinsASiteThatItsFounderCannotSave(t *testing.T) {
 
 // After the third move no seed leads anywhere.
 func TestNodesMoveInTurnThoughTheirSeedsAreNeverUpdated(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 3, func(r *rig) {
 			s := &site{rig: r}
@@ -338,6 +347,7 @@ func TestNodesMoveInTurnThoughTheirSeedsAreNeverUpdated(t *testing.T) {
 }
 
 func TestACopyWithTheOriginalsSeedsStaysApart(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return leftBehind(seed, func(s *site, originals, copies []*sim.Machine, _ *sim.Machine) {
 			for _, m := range s.Machines {
@@ -362,6 +372,7 @@ func TestACopyWithTheOriginalsSeedsStaysApart(t *testing.T) {
 
 // It has found nobody at the member's address, and is paused while it waits for another seed. Meanwhile the member starts.
 func TestACloneThatWasPausedAsksAgain(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 3, func(r *rig) {
 			s, original, slow := &site{rig: r}, r.Machines[0], r.Machines[1]
@@ -382,6 +393,7 @@ func TestACloneThatWasPausedAsksAgain(t *testing.T) {
 
 // Together with the one original that is up, they would be a cluster that lacks the later writes.
 func TestOldClonesTakeNoPlacesWhileTheClusterIsDown(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 3, func(r *rig) {
 			s, cloned := &site{rig: r}, r.Machines[1:]

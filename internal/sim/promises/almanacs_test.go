@@ -85,6 +85,7 @@ func (op *operator) disturbSeasons() {
 }
 
 func TestAlmanacsUnderFaults(t *testing.T) {
+	t.Parallel()
 	const quick = 6
 	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result {
 		return withOffloadedSeasons(seed, []int{1, 3, 4}, func(r *rig) {
@@ -112,6 +113,7 @@ func TestAlmanacsUnderFaults(t *testing.T) {
 }
 
 func TestLongChartsNeedNoStoreEvenAfterADiskIsLost(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return withOffloadedSeasons(seed, []int{3}, func(r *rig) {
 			r.Must(r.store(r.someSeries(), -300*oneDay, time.Hour, -299*oneDay)) // the other series' pages are then copied

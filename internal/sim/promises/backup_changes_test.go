@@ -27,6 +27,7 @@ func (r *rig) changeSlices() {
 }
 
 func TestABackupMendsTheChangedLeftoversOfAFailedOne(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		for range 20 {
 			r.writeSome()
@@ -46,6 +47,7 @@ func TestABackupMendsTheChangedLeftoversOfAFailedOne(t *testing.T) {
 }
 
 func TestBackupsReadEachUploadBackOnce(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		var read []string
 		r.bendStores(bentStore{get: func(_ context.Context, key string) error {

@@ -54,6 +54,7 @@ func (r *rig) followVia(m *sim.Machine) error {
 }
 
 func TestOfAWriteAndAnOrderToFollowOnlyOneSucceeds(t *testing.T) {
+	t.Parallel()
 	const quick = 48
 	totals := besideAStore(t, quick, 0, (*storeHistory).addTwice, func(s *secondSite) {
 		before, wrote := s.topology(), error(errNoAnswer)
@@ -77,6 +78,7 @@ func TestOfAWriteAndAnOrderToFollowOnlyOneSucceeds(t *testing.T) {
 }
 
 func TestWritesGoOnIfANodeFailsWhileItKeepsThemOut(t *testing.T) {
+	t.Parallel()
 	besideAStore(t, 8, 0, (*storeHistory).addTwice, func(s *secondSite) {
 		m := s.Any()
 		n := s.nodes[m.Process]
@@ -96,7 +98,8 @@ func TestWritesGoOnIfANodeFailsWhileItKeepsThemOut(t *testing.T) {
 }
 
 func TestARestoreKeepsNoWriteOutWhileNodesCanGoBack(t *testing.T) {
-	besideAStore(t, 2, cluster.Release6, (*storeHistory).addTwice, func(s *secondSite) {
+	t.Parallel()
+	besideAStore(t, 2, cluster.Version5, (*storeHistory).addTwice, func(s *secondSite) {
 		s.every(100*time.Microsecond, func() {
 			if s.topology().Lockout != nil {
 				s.World.Failf("there is a lockout, which release 0.6.0 would never end")
@@ -132,7 +135,8 @@ func (h *storeHistory) addEveryKind(r *rig) {
 }
 
 func TestAnEarlierVersionRestoresAllThatIsAskedOrNothing(t *testing.T) {
-	besideAStore(t, 2, cluster.Release5, (*storeHistory).addEveryKind, func(s *secondSite) {
+	t.Parallel()
+	besideAStore(t, 2, cluster.Version4, (*storeHistory).addEveryKind, func(s *secondSite) {
 		before := s.topology()
 		for _, selectors := range [][]string{nil, {"power", "count"}, {"power", "mode"}} {
 			_, err := s.try(s.Any(), backups.Request{Action: backups.Restore, Selectors: selectors})
@@ -146,12 +150,12 @@ func TestAnEarlierVersionRestoresAllThatIsAskedOrNothing(t *testing.T) {
 			s.World.Failf("the floats were not restored")
 		}
 	})
-	besideAStore(t, 2, cluster.Release5, func(h *storeHistory, r *rig) { r.putBoards("theirs", 1, 1); h.addTwice(r) }, (*secondSite).mustRefuseToRestore)
-	besideAStore(t, 2, cluster.Release6, (*storeHistory).addEveryKind, func(s *secondSite) {
+	besideAStore(t, 2, cluster.Version4, func(h *storeHistory, r *rig) { r.putBoards("theirs", 1, 1); h.addTwice(r) }, (*secondSite).mustRefuseToRestore)
+	besideAStore(t, 2, cluster.Version5, (*storeHistory).addEveryKind, func(s *secondSite) {
 		s.mustHaveProblems(backups.Restore, 0)
 		s.mustShow(0)
 	})
-	besideAStore(t, 2, cluster.Release6, (*storeHistory).addEveryKind, func(s *secondSite) {
+	besideAStore(t, 2, cluster.Version5, (*storeHistory).addEveryKind, func(s *secondSite) {
 		s.upgradeAllUnderHold()
 		s.Must(s.followVia(s.Any()))
 		s.takeAllBack()
@@ -169,6 +173,7 @@ func (s *secondSite) mustRefuseToRestore() {
 }
 
 func TestARestoreWithoutRoomForItsBoardsChangesNothing(t *testing.T) {
+	t.Parallel()
 	const count = 16
 	size := int(registry.NewPut(registry.Boards).Limit) / 2 / count
 	besideAStore(t, 1, 0, func(h *storeHistory, r *rig) { r.putBoards("theirs", count, size); h.addTwice(r) }, func(s *secondSite) {
@@ -178,6 +183,7 @@ func TestARestoreWithoutRoomForItsBoardsChangesNothing(t *testing.T) {
 }
 
 func TestAClusterGivesUpItsPointsOnlyForAWholeBackup(t *testing.T) {
+	t.Parallel()
 	besideAStore(t, 2, 0, (*storeHistory).addTwice, func(s *secondSite) {
 		before := s.topology()
 		s.storeFile(s.past.ownObject(0, ".slice"), "")
@@ -192,7 +198,8 @@ func TestAClusterGivesUpItsPointsOnlyForAWholeBackup(t *testing.T) {
 }
 
 func TestABulkWriteOutlastsARestoreThatBeginsBesideIt(t *testing.T) {
-	for name, release := range map[string]cluster.Version{"with a lockout": 0, "without": cluster.Release6} {
+	t.Parallel()
+	for name, release := range map[string]cluster.Version{"with a lockout": 0, "without": cluster.Version5} {
 		t.Run(name, func(t *testing.T) {
 			besideAStore(t, 24, release, (*storeHistory).addTwice, (*secondSite).restoreBesideABulkWrite)
 		})
@@ -239,6 +246,7 @@ func (skewedStore) Get(context.Context, string) (io.ReadCloser, error)   { retur
 func (skewedStore) List(context.Context, string) ([]store.Object, error) { return nil, errSkewed }
 
 func TestAnErrorNamesTheOneNodeThatTheStoreRefuses(t *testing.T) {
+	t.Parallel()
 	besideAStore(t, 1, 0, (*storeHistory).addTwice, func(s *secondSite) {
 		refused := s.nodes[s.Machines[2].Process].Backups
 		refused.Open = func(backups.Location) (store.Store, error) { return skewedStore{}, nil }
@@ -253,17 +261,18 @@ func TestAnErrorNamesTheOneNodeThatTheStoreRefuses(t *testing.T) {
 
 // The backup has the cluster's first rule. The second is set at about the time of the restore's last check.
 func TestARestoreReversesNoRuleThatIsSetMeanwhile(t *testing.T) {
+	t.Parallel()
 	source := func(h *storeHistory, r *rig) {
 		r.Must(r.changeRules(r.Any(), keepFor(1, "vibration")))
 		h.addTwice(r)
 	}
-	for _, release := range []cluster.Version{cluster.Release6, cluster.Release61} {
+	for _, release := range []cluster.Version{cluster.Version5, cluster.Version6} {
 		besideAStore(t, 16, release, source, func(s *secondSite) {
 			m, site := s.Any(), keepFor(2, `{site="none"}`)
 			n := s.nodes[m.Process]
 			hasPoints, asked := n.Backups.HasPoints, 0
 			n.Backups.HasPoints = func(ctx context.Context) (bool, error) {
-				if asked++; asked == 2 || release < cluster.Release61 {
+				if asked++; asked == 2 || release < cluster.Version6 {
 					n.Backups.HasPoints = hasPoints
 					defer m.Process.Sleep(s.World.Between(0, time.Millisecond<<s.World.Rand.IntN(7)))
 					defer s.World.Main().Go(func() { _ = s.changeRules(s.Any(), site) }) // refused if it comes second

@@ -94,6 +94,7 @@ type faultCase struct {
 func (c faultCase) whole() bool { return c.harmless || c.kind == ".catalogue" }
 
 func TestEveryCommandAgainstEveryFaultOfAnObject(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{".slice", ".image", ".json", ".catalogue"} {
 		for _, fault := range objectFaults {
 			c, name := faultCase{fault, kind}, kind[1:]+" "+fault.name
@@ -220,6 +221,7 @@ func (c faultCase) promote(s *secondSite) {
 }
 
 func TestAPromotionTakesTheNewestBackupThatIsWhole(t *testing.T) {
+	t.Parallel()
 	atASecondSite(t, func(s *secondSite) {
 		s.putStore(s.past[0].files)
 		s.Must(s.followVia(s.Any()))
@@ -234,6 +236,7 @@ func TestAPromotionTakesTheNewestBackupThatIsWhole(t *testing.T) {
 }
 
 func TestOnlyABackupNeedsSpaceInItsStore(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		var past storeHistory
 		past.addOne(r)

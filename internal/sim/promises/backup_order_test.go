@@ -53,6 +53,7 @@ func (r *rig) overlap(change func()) (last string) {
 }
 
 func TestTheNewestOfOverlappingBackupsHasTheLatestSnapshot(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.Must(r.writePoint(device(0), 1))
 		last := r.overlap(func() { r.Must(r.writePoint(device(1), 1)) })
@@ -84,6 +85,7 @@ func (s *secondSite) mustShow(backup int) {
 }
 
 func TestAStandbyGoesBackOnlyWhenItIsToldTo(t *testing.T) {
+	t.Parallel()
 	for _, told := range []bool{false, true} {
 		following(t, 3, (*storeHistory).addTwice, func(s *secondSite) {
 			s.playBack()
@@ -103,6 +105,7 @@ func TestAStandbyGoesBackOnlyWhenItIsToldTo(t *testing.T) {
 
 // The second backup is from a fast clock, and is dropped. So the third has a lower ID, and a later snapshot.
 func TestAStandbyGoesBySnapshotsAndNotByClocks(t *testing.T) {
+	t.Parallel()
 	following(t, 1, func(h *storeHistory, r *rig) {
 		for i := range 3 {
 			r.Must(r.writePoint(device(i), 1))

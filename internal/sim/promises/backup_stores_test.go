@@ -127,6 +127,7 @@ func onThreeNodes(t *testing.T, main func(*rig)) {
 }
 
 func TestABackupThatTheStoreLacksPartOfIsNotListed(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.writeAndBackUp()
 		r.writeSome()
@@ -180,6 +181,7 @@ func onANewCluster(t *testing.T, main func(r *rig, points int64, file string)) {
 }
 
 func TestQueriesFailUntilARestoreIsWholeOrAbandoned(t *testing.T) {
+	t.Parallel()
 	for _, abandon := range []bool{false, true} {
 		onANewCluster(t, func(r *rig, _ int64, file string) {
 			mend := r.failRestore(file)
@@ -194,6 +196,7 @@ func TestQueriesFailUntilARestoreIsWholeOrAbandoned(t *testing.T) {
 }
 
 func TestARestoreThatIsRunAgainBringsBackWhatWasDeletedInBetween(t *testing.T) {
+	t.Parallel()
 	onANewCluster(t, func(r *rig, points int64, file string) {
 		r.failRestore(file)()
 		r.deleteAllVia(r.Any())
@@ -205,6 +208,7 @@ func TestARestoreThatIsRunAgainBringsBackWhatWasDeletedInBetween(t *testing.T) {
 }
 
 func TestARestoreGoesOnPastAnObjectThatCannotBeRead(t *testing.T) {
+	t.Parallel()
 	onANewCluster(t, func(r *rig, points int64, file string) {
 		r.bendStores(bentStore{broken: func(key string) bool { return key == keyOf(file) }}, r.Machines...)
 		r.mustHaveProblems(backups.Restore, 1)
@@ -215,6 +219,7 @@ func TestARestoreGoesOnPastAnObjectThatCannotBeRead(t *testing.T) {
 }
 
 func TestAnObjectThatCannotBeReadIsNamedAndReplaced(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		_, file := r.sealedBackup()
 		rotten := true
@@ -232,6 +237,7 @@ func TestAnObjectThatCannotBeReadIsNamedAndReplaced(t *testing.T) {
 }
 
 func TestAnOutageOfReadsIsNoDamage(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.sealedBackup()
 		until := r.World.Now() + 80*time.Second
@@ -244,6 +250,7 @@ func TestAnOutageOfReadsIsNoDamage(t *testing.T) {
 }
 
 func TestARecheckMendsEveryUploadOfAFile(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		_, file := r.sealedBackup()
 		data := r.storedFiles()[file]
@@ -258,6 +265,7 @@ func TestARecheckMendsEveryUploadOfAFile(t *testing.T) {
 }
 
 func TestARestoreGoesOnWithoutAStalledDisk(t *testing.T) {
+	t.Parallel()
 	onANewCluster(t, func(r *rig, _ int64, _ string) {
 		r.Machines[2].Disk.StallUntil = r.World.Now() + time.Hour
 		result, err := r.try(r.Machines[0], backups.Request{Action: backups.Restore})
@@ -268,6 +276,7 @@ func TestARestoreGoesOnWithoutAStalledDisk(t *testing.T) {
 }
 
 func TestOneFastClockOutdatesNoBackup(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.writeAndBackUp()
 		fast := r.Machines[0]
@@ -288,6 +297,7 @@ func TestOneFastClockOutdatesNoBackup(t *testing.T) {
 }
 
 func TestAStoreThatIsDownHasNoDamagedObject(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.writeAndBackUp()
 		r.bendStores(bentStore{get: func(context.Context, string) error { return errors.New("internal error") }}, r.Machines...)
@@ -298,6 +308,7 @@ func TestAStoreThatIsDownHasNoDamagedObject(t *testing.T) {
 }
 
 func TestObjectsThatFailForAWhileAreNotDamaged(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.sealedBackup()
 		until := r.World.Now() + 80*time.Second

@@ -30,6 +30,7 @@ var backupPlace = backups.Location{URL: "file:///backups"}
 
 // One cluster is backed up and pruned under faults, and another is restored from its last backup under faults.
 func TestBackups(t *testing.T) {
+	t.Parallel()
 	const quick = 16
 	totals := sim.Seeds(t, quick, backUpAndRestore)
 	for _, name := range []string{"backups checked", "files pruned", "restores by file", "restores by point", "restore that failed"} {
@@ -39,7 +40,10 @@ func TestBackups(t *testing.T) {
 	}
 }
 
-func TestBackupSeedsRepeat(t *testing.T) { sim.Repeats(t, 1, backUpAndRestore) }
+func TestBackupSeedsRepeat(t *testing.T) {
+	t.Parallel()
+	sim.Repeats(t, 1, backUpAndRestore)
+}
 
 func backUpAndRestore(seed uint64) sim.Result {
 	var source backedUp

@@ -17,6 +17,7 @@ import (
 
 // The clusters of TestSimulation are too small to have a choice of holders.
 func TestDisksAreEvenedOutUnderFaults(t *testing.T) {
+	t.Parallel()
 	totals := sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 12, groups: 2, windows: 24} }, func(r *rig) {
 			for range 60 {
@@ -40,6 +41,7 @@ func TestDisksAreEvenedOutUnderFaults(t *testing.T) {
 
 // Only over 16 nodes do small windows share their holders, so that one lost node takes many of a group's files.
 func TestSharedHoldersKeepThePromisesUnderFaults(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 2, windows: 24} }, func(r *rig) {
 			for range 60 {
@@ -65,6 +67,7 @@ func TestSharedHoldersKeepThePromisesUnderFaults(t *testing.T) {
 
 // Shared holders take every other window, which is all that some series have.
 func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
+	t.Parallel()
 	const windows = 24
 	for _, every := range []int{1, 2} {
 		sim.Seeds(t, 2, func(seed uint64) sim.Result {
@@ -110,6 +113,7 @@ func sliceFiles(m *sim.Machine) int {
 }
 
 func TestFilesPlacedInABandAreReadAndSpread(t *testing.T) {
+	t.Parallel()
 	totals := sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 140, groups: 1, windows: 60} }, func(r *rig) {
 			change := func(action admin.NodeAction) (files int) {

@@ -56,6 +56,7 @@ func (r *rig) requireOutcome(outcome func() error, want error) {
 }
 
 func TestADeleteWaitsForAStepOfARename(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			number, _ := r.takeBaton(r.Machines[0])
@@ -74,6 +75,7 @@ func TestADeleteWaitsForAStepOfARename(t *testing.T) {
 }
 
 func TestAStepOfARenameWaitsForADelete(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			m, until := r.Machines[1], r.World.Now()+30*time.Second
@@ -99,6 +101,7 @@ func TestAStepOfARenameWaitsForADelete(t *testing.T) {
 
 // The copy's gateway stops after it has checked the baton. The leaders that deleted may be gone when it goes on.
 func TestALateCopyOfARenameUndoesNoDelete(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			const devices = 12
@@ -137,6 +140,7 @@ func TestALateCopyOfARenameUndoesNoDelete(t *testing.T) {
 }
 
 func TestADeleteThatARenameDidNotWaitForSaysSo(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			m, id, begun := r.Machines[1], []string{"", "repeated"}[seed%2], errStillDeleting
@@ -165,6 +169,7 @@ func TestADeleteThatARenameDidNotWaitForSaysSo(t *testing.T) {
 }
 
 func TestAReplacementThatARenameDidNotWaitForSaysSo(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			m, outcome := r.Machines[1], errStillDeleting
@@ -188,6 +193,7 @@ func TestAReplacementThatARenameDidNotWaitForSaysSo(t *testing.T) {
 }
 
 func TestAReplacementThatARenamePassedBetweenItsTriesSaysSo(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			row := chart.Line{Series: series.Series{Name: "power", Device: device(0)}, T: []int64{sim.Epoch.UnixNano()}, V: []float64{1}}
@@ -211,6 +217,7 @@ func TestAReplacementThatARenamePassedBetweenItsTriesSaysSo(t *testing.T) {
 
 // A client repeats a delete by itself when its connection breaks. No node runs the delete between the two tries.
 func TestADeleteThatARenamePassedBetweenItsTriesSaysSo(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			for i, want := range []error{leaders.ErrRenamedPast, nil} {
@@ -236,6 +243,7 @@ func TestADeleteThatARenamePassedBetweenItsTriesSaysSo(t *testing.T) {
 
 // The erasure's gateway has accepted the baton, and is still reading the request when a delete takes that away.
 func TestALateErasureOfARenameIsRefused(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			gateway := r.Machines[0]

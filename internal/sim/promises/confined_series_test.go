@@ -14,6 +14,7 @@ import (
 )
 
 func TestNoNodeOfACellKeepsASeriesThatSkipsWindows(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		size := shape{nodes: []int{12, 18}[seed%2], groups: 12, windows: 2, filePoints: 1 << 20, placeBy: "turbine"}
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {

@@ -46,6 +46,7 @@ func slicesOn(m *sim.Machine) []string {
 
 // The holders' copies rot while a drained node still has its own. Neither its removal nor its audit gives that up.
 func TestTheLastSoundCopyIsKept(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			path, holders, _ := r.oneSlice()
@@ -73,6 +74,7 @@ func TestTheLastSoundCopyIsKept(t *testing.T) {
 }
 
 func TestANodeIsNotReadyOverDamagedSlices(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			path, holders, _ := r.oneSlice()
@@ -94,6 +96,7 @@ func TestANodeIsNotReadyOverDamagedSlices(t *testing.T) {
 
 // A holder comes back with a whole file of another cluster, under the ID of one of its own.
 func TestAStrangersSliceIsReplaced(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			path, holders, _ := r.oneSlice()
@@ -113,6 +116,7 @@ func TestAStrangersSliceIsReplaced(t *testing.T) {
 
 // A node lacks a file, and has no space for it until it drops a copy that belongs elsewhere.
 func TestAFullNodeDropsItsSurplus(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			surplus, _, m := r.oneSlice()
@@ -134,6 +138,7 @@ func TestAFullNodeDropsItsSurplus(t *testing.T) {
 
 // A drained holder's files belong on nodes of which one is full. The others get their copies all the same.
 func TestAFullNodeHoldsUpOnlyItsOwnCopies(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			_, holders, full := r.oneSlice()

@@ -18,6 +18,7 @@ import (
 )
 
 func TestReplacementsUnderFaults(t *testing.T) {
+	t.Parallel()
 	torment := func(bits uint64, twins int) func(uint64) sim.Result {
 		return func(seed uint64) sim.Result {
 			return tormentEditors(seed|bits, &editors{replaces: true, twins: twins}, "home.Stage", "home.Replace", "write.Awaited")
@@ -89,6 +90,7 @@ func eachRow(rows []chart.Line) func() (*chart.Line, series.Type, error) {
 }
 
 func TestLevelsAndRefreshesFollowReplacements(t *testing.T) {
+	t.Parallel()
 	for name, run := range map[string]func(uint64, func(*operator)) sim.Result{"grid": gridWhile, "refreshes": refreshWhile} {
 		t.Run(name, func(t *testing.T) {
 			const quick = 3
@@ -118,6 +120,7 @@ func (op *operator) correct() {
 }
 
 func TestAReplacementWhoseSenderHasLeftErasesNothing(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1, 3}, func(r *rig) {
 			s := r.someSeries()
@@ -139,6 +142,7 @@ func TestAReplacementWhoseSenderHasLeftErasesNothing(t *testing.T) {
 }
 
 func TestAGroupWaitsForALongReplacementInAnother(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 2, windows: 1} }, func(r *rig) {
 			var rows []chart.Line

@@ -16,6 +16,7 @@ import (
 
 // The leaders that deleted restart, and so no longer know what or when.
 func TestAWriteWhoseSenderLeftUndoesNoDeleteOfAnEarlierLeader(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			const devices = 12
@@ -48,6 +49,7 @@ func TestAWriteWhoseSenderLeftUndoesNoDeleteOfAnEarlierLeader(t *testing.T) {
 
 // The leaders that deleted are gone, and their successors have only the log to tell them what was deleted.
 func TestAWriteWhoseSenderLeftOutlivesAnEarlierLeadersDeleteOfOtherPoints(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			const devices = 12
@@ -82,6 +84,7 @@ func TestAWriteWhoseSenderLeftOutlivesAnEarlierLeadersDeleteOfOtherPoints(t *tes
 
 // The gateway no longer knows a cut from the write's arrival, but the leader has led since before it.
 func TestAnOldDeleteDropsNoWriteWhoseSenderLeft(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			gateway := r.Machines[0]

@@ -18,6 +18,7 @@ import (
 )
 
 func TestDeletes(t *testing.T) {
+	t.Parallel()
 	const quick = 30
 	totals := sim.Seeds(t, quick, tormentDeletes)
 	for _, name := range []string{"deletes", "deletes that failed", "repeated deletes", "refused deletes", "sheets read", "fault at home.Delete", "fault at holder.Merge"} {
@@ -27,7 +28,10 @@ func TestDeletes(t *testing.T) {
 	}
 }
 
-func TestDeletesRepeat(t *testing.T) { sim.Repeats(t, 2, tormentDeletes) }
+func TestDeletesRepeat(t *testing.T) {
+	t.Parallel()
+	sim.Repeats(t, 2, tormentDeletes)
+}
 
 func tormentDeletes(seed uint64) sim.Result { return tormentSheets(seed, 0) }
 

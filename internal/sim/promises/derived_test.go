@@ -15,6 +15,7 @@ import (
 
 // Formulas, held values and bins are those of their snapshot's raw points, whatever is sealed, merged, split or lost meanwhile.
 func TestDerivedSeriesUnderFaults(t *testing.T) {
+	t.Parallel()
 	const quick = 8
 	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result {
 		return simulate(seed|seed%2*growing, []int{1, 3, 4, 6}, func(r *rig) {

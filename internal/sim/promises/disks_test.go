@@ -11,6 +11,7 @@ import (
 
 // Something else takes all but a little of one disk after another.
 func TestDisksThatAreNearlyFull(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 5, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			starts := func() int { return r.Machines[0].Starts + r.Machines[1].Starts + r.Machines[2].Starts }

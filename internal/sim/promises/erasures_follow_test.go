@@ -92,6 +92,7 @@ func (r *rig) restartInTurnAllBut(spared *sim.Machine) {
 
 // The gateway is cut off meanwhile, so only the time tells the posts from before the erasures from the corrections.
 func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
+	t.Parallel()
 	split := func(r *rig, _ *sim.Machine) {
 		r.announceSplit(r.Machines[1])
 		r.Await(recoveryLimit, r.hasGroups(3))
@@ -101,16 +102,16 @@ func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
 		event   func(r *rig, gateway *sim.Machine)
 	}{
 		"restarts":                   {0, (*rig).restartAllBut},
-		"restarts in a held upgrade": {cluster.Release6, (*rig).restartInTurnAllBut},
+		"restarts in a held upgrade": {cluster.Version5, (*rig).restartInTurnAllBut},
 		"a split":                    {0, split},
-		"a split in a held upgrade":  {cluster.Release6, split},
-		"a move to a new group in a held upgrade": {cluster.Release6, func(r *rig, gateway *sim.Machine) {
+		"a split in a held upgrade":  {cluster.Version5, split},
+		"a move to a new group in a held upgrade": {cluster.Version5, func(r *rig, gateway *sim.Machine) {
 			r.moveAllTo(1)
 			split(r, gateway)
 			r.moveAllTo(2)
 		}},
 		"a move":                   {0, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
-		"a move in a held upgrade": {cluster.Release6, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
+		"a move in a held upgrade": {cluster.Version5, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
 		"all of them": {0, func(r *rig, gateway *sim.Machine) {
 			r.moveAllTo(1)
 			split(r, gateway)
@@ -146,6 +147,7 @@ func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
 }
 
 func TestAnEarlierErasureDropsNoPostWhileAClusterComesBack(t *testing.T) {
+	t.Parallel()
 	for boot, sinceErasure := range map[string]time.Duration{"first": 0, "second": 2 * time.Minute} {
 		t.Run("in the "+boot+" boot", func(t *testing.T) {
 			placed(t, 3, shape{nodes: 5, groups: 5}, func(r *rig) {
@@ -173,7 +175,8 @@ func TestAnEarlierErasureDropsNoPostWhileAClusterComesBack(t *testing.T) {
 
 // The gateway is away during the erasures, and the node that logged some of them stays off.
 func TestReplicasDateTheirErasuresAcrossARestart(t *testing.T) {
-	for _, release := range []cluster.Version{cluster.Release6, cluster.Release61} {
+	t.Parallel()
+	for _, release := range []cluster.Version{cluster.Version5, cluster.Version6} {
 		placed(t, 3, shape{nodes: 5, groups: 5, release: release}, func(r *rig) {
 			r.boot = "first"
 			gateway := r.Machines[0]
@@ -200,6 +203,7 @@ func TestReplicasDateTheirErasuresAcrossARestart(t *testing.T) {
 
 // All machines reboot, so nobody knows how old the erasures are.
 func TestAGatewayRecallsTheErasuresFromBeforeItsRestart(t *testing.T) {
+	t.Parallel()
 	placed(t, 3, shape{nodes: 5, groups: 5}, func(r *rig) {
 		gateway, files := r.Machines[0], vfs.NewMem()
 		noting := r.nodes[gateway.Process].Control
@@ -221,6 +225,7 @@ func TestAGatewayRecallsTheErasuresFromBeforeItsRestart(t *testing.T) {
 }
 
 func TestTheReplicasOfALeaderThatIsGoneKnowWhenItErased(t *testing.T) {
+	t.Parallel()
 	placed(t, 3, shape{nodes: 5, groups: 5}, func(r *rig) {
 		gateway := r.Machines[0]
 		before := gateway.Process.Now()
@@ -249,6 +254,7 @@ func (j joinedTrips) Send(ctx context.Context, trip *door.Trip) {
 
 // All repeat their points. The last sender leaves, and its device is deleted.
 func TestAJoinedPartWhoseGroupSplitsFailsNoSenderThatWaits(t *testing.T) {
+	t.Parallel()
 	family(t, 3, func(r *rig, names []series.Series) {
 		gateway, last := r.Machines[0], len(names)-1
 		joined, split := false, false
@@ -295,7 +301,8 @@ func (r *rig) upgradeUnderHold(machines []*sim.Machine) {
 }
 
 func TestNoDeviceMovesWhileANodeWouldLeaveItsErasuresBehind(t *testing.T) {
-	placed(t, 2, shape{nodes: 3, groups: 2, release: cluster.Release6}, func(r *rig) {
+	t.Parallel()
+	placed(t, 2, shape{nodes: 3, groups: 2, release: cluster.Version5}, func(r *rig) {
 		r.upgradeUnderHold(r.Machines[1:])
 		err := r.on(r.Machines[1], requestLimit, func(ctx context.Context, n *node.Node) error {
 			_, err := n.PlaceBy(ctx, admin.PlacementChange{Label: "farm"})
@@ -323,7 +330,7 @@ func (r *rig) loseKeptRecords() {
 
 // postInOutage returns what became of a post that waited for a cluster of version 5 to come back, long after an erasure.
 func postInOutage(t *testing.T, wait time.Duration) (outcome error) {
-	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Release6} }, func(r *rig) {
+	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Version5} }, func(r *rig) {
 		gateway := r.Machines[0]
 		r.eraseFields(gateway)
 		r.writeFor(2 * r.homeTuning.FloorDelay)
@@ -348,18 +355,20 @@ func postInOutage(t *testing.T, wait time.Duration) (outcome error) {
 }
 
 func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfARestart(t *testing.T) {
+	t.Parallel()
 	if err := postInOutage(t, time.Second); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfALongOutage(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "old_delete_drops_posts_in_upgrade", postInOutage(t, 20*time.Second), `.*a delete overtook the write on its way to group 0, .*`)
 }
 
 // postAcrossRestart returns what became of a post that waited in an upgrade, while other points were erased and all replicas restarted.
 func postAcrossRestart(t *testing.T, beforeRestart func(*rig)) (outcome error) {
-	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Release6} }, func(r *rig) {
+	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Version5} }, func(r *rig) {
 		r.upgradeAllUnderHold()
 		gateway := r.Machines[0]
 		r.eraseFields(gateway)
@@ -377,12 +386,14 @@ func postAcrossRestart(t *testing.T, beforeRestart func(*rig)) (outcome error) {
 }
 
 func TestAnUnrelatedErasureDropsNoPostWhenAllReplicasRestartInAnUpgrade(t *testing.T) {
+	t.Parallel()
 	if err := postAcrossRestart(t, func(*rig) {}); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAnUnrelatedErasureDropsNoPostWhenAllReplicasRestartFromAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	outcome := postAcrossRestart(t, (*rig).loseKeptRecords)
 	knownbug.Expect(t, "held_restart_drops_unrelated_posts", outcome, `.*a delete overtook the write on its way to group 0, .*`)
 }
@@ -398,6 +409,7 @@ func (r *rig) deleteYawIn(group cluster.GroupID) {
 
 // The delete is done in one group, and has not begun in the other.
 func TestAfterAMoveAFailedDeleteKeepsOutOnlyThePostsOfTheDevicesThatItErased(t *testing.T) {
+	t.Parallel()
 	for taker := range cluster.GroupID(2) {
 		placed(t, 2, shape{nodes: 3, groups: 2}, func(r *rig) {
 			gateway, homes := r.Machines[0], r.topology().Homes()
@@ -420,6 +432,7 @@ func TestAfterAMoveAFailedDeleteKeepsOutOnlyThePostsOfTheDevicesThatItErased(t *
 
 // The first try is done in one group, and has not begun in the other.
 func TestAfterAMoveTheRepeatOfADeleteKeepsOutNoPostOfADeviceThatWasDone(t *testing.T) {
+	t.Parallel()
 	for taker := range cluster.GroupID(2) {
 		placed(t, 2, shape{nodes: 3, groups: 2}, func(r *rig) {
 			gateway, homes := r.Machines[0], r.topology().Homes()

@@ -12,6 +12,7 @@ import (
 
 // Seeds 706 and 1308: a founder's empty disk knew only nodes that had since been removed.
 func TestNodeThatKnowsNoMemberIsFound(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{2}, func(r *rig) {
 			op := operator{rig: r}
@@ -36,6 +37,7 @@ func TestNodeThatKnowsNoMemberIsFound(t *testing.T) {
 
 // The same for the first node to join, while the control group waits for it because another replica has restarted.
 func TestReplicaThatKnowsNoMemberIsFoundWithoutALeader(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 10, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			op := operator{rig: r}

@@ -11,6 +11,7 @@ import (
 
 // A fold counts each series once: at a snapshot that a split has since passed, and at one that has a child and its parent.
 func TestFoldsAcrossSplits(t *testing.T) {
+	t.Parallel()
 	const quick = 6
 	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result { return foldUnderFaults(seed | growing) })
 	for _, name := range []string{"folds from before a split", "folds with a child"} {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestDevicesMoveOnlyOnceTheDisksCanTakeTheirCopies(t *testing.T) {
+	t.Parallel()
 	t.Run("on disks", func(t *testing.T) { waitsForSpace(t, (*rig).writeHistory) })
 	t.Run("offloaded", func(t *testing.T) { waitsForSpace(t, (*rig).offloadHistory) })
 }
@@ -41,6 +42,7 @@ func waitsForSpace(t *testing.T, load func(*rig)) {
 }
 
 func TestAChangeOfLabelCanBeCalledOff(t *testing.T) {
+	t.Parallel()
 	for _, former := range []string{"", "id"} {
 		placed(t, 2, shape{nodes: 3, groups: 32, placeBy: former}, func(r *rig) {
 			names := otherSeries(64)
@@ -68,6 +70,7 @@ func TestAChangeOfLabelCanBeCalledOff(t *testing.T) {
 }
 
 func TestTheStatusCountsAMovedDeviceOnce(t *testing.T) {
+	t.Parallel()
 	placed(t, 2, threeGroups, func(r *rig) {
 		const devices = 24
 		r.Must(r.writeAll(r.Any(), otherSeries(devices), 1))
@@ -88,6 +91,7 @@ func TestTheStatusCountsAMovedDeviceOnce(t *testing.T) {
 }
 
 func TestARoundOutlastsAChangeOfTheControlLeader(t *testing.T) {
+	t.Parallel()
 	placed(t, 3, threeGroups, func(r *rig) {
 		r.Must(r.writeAll(r.Any(), otherSeries(24), 1))
 		r.sendAllTo(1)
@@ -111,6 +115,7 @@ func TestARoundOutlastsAChangeOfTheControlLeader(t *testing.T) {
 const wavering = 1 << 41
 
 func TestChangesOfLabelThatAreCalledOffUnderFaults(t *testing.T) {
+	t.Parallel()
 	for name, run := range map[string]func(uint64) sim.Result{"ledger": torment, "deletes": tormentDeletes, "backups": backUpAndRestore} {
 		t.Run(name, func(t *testing.T) {
 			const quick = 6
@@ -123,6 +128,7 @@ func TestChangesOfLabelThatAreCalledOffUnderFaults(t *testing.T) {
 }
 
 func TestADeleteIsRepeatedAfterAReignAndASplit(t *testing.T) {
+	t.Parallel()
 	const moving = shuffling | growing
 	sim.Replay(t, tormentDeletes, 20002|moving|wavering, 20038|moving|wavering, 20010|moving|offloading, 20023|moving|offloading,
 		20011|moving, 20027|moving, 20034|moving)

@@ -32,6 +32,7 @@ func (r *rig) eachOnce(token string, want int) (string, error) {
 
 // The giver's only surviving replica has a disk from before the transfer, and no copy of its state is later.
 func TestAnOldHeirOfAGiverShowsNoDeviceAfterItsTransfer(t *testing.T) {
+	t.Parallel()
 	const devices = 8
 	readers := map[string]func(r *rig, earlier string){
 		"afresh":           func(r *rig, _ string) { _, _ = r.eachOnce("", devices) },
@@ -76,6 +77,7 @@ func TestAnOldHeirOfAGiverShowsNoDeviceAfterItsTransfer(t *testing.T) {
 
 // The first map moves nothing, and so has no round in which the groups could hear of it.
 func TestAnEarlierOverrideFailsNoReadWhenTransfersBegin(t *testing.T) {
+	t.Parallel()
 	placed(t, 2, shape{nodes: 3, groups: 4}, func(r *rig) {
 		r.Must(r.writeAll(r.Any(), otherSeries(8), 1))
 		r.Sleep(5 * time.Second)
@@ -94,6 +96,7 @@ func TestAnEarlierOverrideFailsNoReadWhenTransfersBegin(t *testing.T) {
 // The control group's heir has a disk from before a transfer, and so has its replica of one group. The other group's last
 // replica has settled the transfer, on a node that crashed before it saved the topology. That node may return only later.
 func TestAnOverrideKeepsATransferThatNoTopologyHas(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name, placeBy string
 		gave, late    bool

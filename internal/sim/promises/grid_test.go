@@ -19,6 +19,7 @@ import (
 // TestGrid holds charts and aggregates that stored levels serve to the raw points of their snapshots, while the past
 // changes, files are merged, and side files are lost and damaged.
 func TestGrid(t *testing.T) {
+	t.Parallel()
 	const quick = 12
 	totals := sim.Seeds(t, quick, gridUnderFaults)
 	for _, name := range []string{"series from levels", "series from both", "series from slices", "series drawn", "overviews_written", "aggregates checked", "folds checked", "deletes", "retention rules"} {
@@ -28,7 +29,10 @@ func TestGrid(t *testing.T) {
 	}
 }
 
-func TestGridSeedsRepeat(t *testing.T) { sim.Repeats(t, 1, gridUnderFaults) }
+func TestGridSeedsRepeat(t *testing.T) {
+	t.Parallel()
+	sim.Repeats(t, 1, gridUnderFaults)
+}
 
 const gridHistory = 2 * history
 

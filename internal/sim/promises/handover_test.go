@@ -18,6 +18,7 @@ func (r *rig) prepareStop(m *sim.Machine) {
 
 // A node may go on for seconds, to finish its requests, and no lead must come back to it meanwhile.
 func TestANodeThatIsToldToStopLeadsNothing(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3, 5, 7}, func(r *rig) {
 			r.every(100*time.Millisecond, r.writeSome)
@@ -44,6 +45,7 @@ func TestANodeThatIsToldToStopLeadsNothing(t *testing.T) {
 }
 
 func TestNodesThatAllStopDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1, 3, 5}, func(r *rig) {
 			r.writeFor(2 * time.Second)

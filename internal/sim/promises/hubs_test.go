@@ -15,6 +15,7 @@ func simulateHubs(seed uint64, release cluster.Version, main func(*rig)) sim.Res
 }
 
 func TestHubsKeepThePromisesUnderFaults(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateHubs(seed, 0, func(r *rig) {
 			for range 12 { // a crowd, whose late points and replays share bundles
@@ -31,7 +32,8 @@ func TestHubsKeepThePromisesUnderFaults(t *testing.T) {
 
 // No gateway has a crowd of its own, so only the hub can share their syncs.
 func TestGatewaysShareSyncsAtAHubAndOutlastIt(t *testing.T) {
-	t.Run("three control voters", func(t *testing.T) { shareSyncsAtAHub(t, cluster.Release5, 3) })
+	t.Parallel()
+	t.Run("three control voters", func(t *testing.T) { shareSyncsAtAHub(t, cluster.Version4, 3) })
 	t.Run("five", func(t *testing.T) { shareSyncsAtAHub(t, 0, 5) })
 }
 

@@ -15,6 +15,7 @@ import (
 // TestKeptLines opens the same few boards again and again, also at earlier snapshots, and holds each answer to its raw
 // points. Meanwhile the past changes, groups split and begin new reigns, and at last a backup takes the place of all points.
 func TestKeptLines(t *testing.T) {
+	t.Parallel()
 	const quick = 12
 	totals := sim.Seeds(t, quick, keptLinesUnderFaults)
 	for _, name := range []string{"lines resumed", "calls to borrow", "older snapshots charted", "deletes", "retention rules", "splits", "reigns"} {
@@ -115,6 +116,7 @@ func (r *rig) counted(name string) (sum int) {
 
 // Each seal leaves runs that are too short for levels, on nodes that have no replica.
 func TestASealCostsTheGridNoRound(t *testing.T) {
+	t.Parallel()
 	totals := sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 9, groups: 2, windows: 1, filePoints: 1 << 20} }, (*rig).chartAfterSeals)
 	})

@@ -49,6 +49,7 @@ func (r *rig) resetCutoffs() {
 
 // Few seeds of TestSimulation take this path of awaitExpiry.
 func TestARuleThatBeganOnASlowLoneClockHoldsAfterAReset(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m := r.Machines[0]
@@ -85,6 +86,7 @@ func afterOutage(t *testing.T, skew time.Duration, meanwhile func(*rig, *sim.Mac
 }
 
 func TestALoneNodeExpiresOnTimeIfItsMachineStayedUp(t *testing.T) {
+	t.Parallel()
 	const due = agedSeries * (agedDays - 2)
 	for _, skew := range []time.Duration{0, 14 * time.Hour, 365 * 24 * time.Hour} {
 		if left := afterOutage(t, skew, func(*rig, *sim.Machine) {}); left != due {
@@ -95,6 +97,7 @@ func TestALoneNodeExpiresOnTimeIfItsMachineStayedUp(t *testing.T) {
 
 // The uptime has grown by two days here too, but says nothing of the time that has passed.
 func TestALoneNodeTakesNoTimeFromAnotherBoot(t *testing.T) {
+	t.Parallel()
 	left := afterOutage(t, 365*24*time.Hour, func(r *rig, m *sim.Machine) {
 		m.Kill()
 		r.boot = "second"
@@ -106,6 +109,7 @@ func TestALoneNodeTakesNoTimeFromAnotherBoot(t *testing.T) {
 
 // The note is from when the clock was ahead. The log went on without it, as under a release that keeps none.
 func TestALoneNodeTakesNoTimeFromAnOutdatedNote(t *testing.T) {
+	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	for _, boot := range []string{"first", ""} {
 		t.Run(fmt.Sprint("notes=", boot != ""), func(t *testing.T) {
@@ -154,6 +158,7 @@ func restartAlone(t *testing.T, skew time.Duration, then func(*rig)) (left int64
 }
 
 func TestALoneNodeThatStartsBeforeItsClockIsSetGoesOnExpiring(t *testing.T) {
+	t.Parallel()
 	left := restartAlone(t, -50*365*24*time.Hour, func(r *rig) { r.Must(r.changeRules(r.Machines[0], keepFor(1, ""))) })
 	if left != agedSeries {
 		t.Errorf("%d points are left, want one of each series", left)
@@ -161,6 +166,7 @@ func TestALoneNodeThatStartsBeforeItsClockIsSetGoesOnExpiring(t *testing.T) {
 }
 
 func TestALoneNodeThatStartsWithItsClockAheadExpiresNothing(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{14 * time.Hour, 365 * 24 * time.Hour} {
 		left := restartAlone(t, skew, func(r *rig) {
 			for range 10 {
@@ -175,6 +181,7 @@ func TestALoneNodeThatStartsWithItsClockAheadExpiresNothing(t *testing.T) {
 
 // To the node, a clock that stays ahead is a time of that length in which its machine was off.
 func TestALoneNodeExpiresOnTimeAfterALongOutage(t *testing.T) {
+	t.Parallel()
 	const outage, due = 48 * time.Hour, agedSeries * (agedDays - 2)
 	var broken error
 	left := restartAlone(t, 0, func(r *rig) {
@@ -194,6 +201,7 @@ func TestALoneNodeExpiresOnTimeAfterALongOutage(t *testing.T) {
 
 // The heir is each group's only voter. In half of the runs it began alone, with a clock that was wrong then too.
 func TestAnHeirWithAFastClockExpiresNothing(t *testing.T) {
+	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1 + 2*int(seed%2)}, func(r *rig) {

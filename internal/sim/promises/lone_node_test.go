@@ -34,6 +34,7 @@ func (r *rig) writeBulkAndSeal(m *sim.Machine) error {
 }
 
 func TestLoneNodeGoesOnWithoutAJoinerThatDied(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			first, joiner := r.loseJoiner()
@@ -55,6 +56,7 @@ func TestLoneNodeGoesOnWithoutAJoinerThatDied(t *testing.T) {
 
 // The joiner may have become a voter, for all that the restarted node knows. So it waits, as in any cluster of two.
 func TestAnOverrideEndsTheWaitForAJoinerThatDied(t *testing.T) {
+	t.Parallel()
 	result := simulate(1, []int{1}, func(r *rig) {
 		first, joiner := r.loseJoiner()
 		r.Sleep(time.Second)
@@ -75,6 +77,7 @@ func TestAnOverrideEndsTheWaitForAJoinerThatDied(t *testing.T) {
 }
 
 func TestLoneNodeWithNoLogRefusesToStart(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m := r.Machines[0]
@@ -99,6 +102,7 @@ func TestLoneNodeWithNoLogRefusesToStart(t *testing.T) {
 
 // Its heartbeats arrive and the leader's calls fail, as with a wrong advertised address.
 func TestNodeThatCannotBeCalledIsNotReady(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			joiner := r.join()
@@ -115,6 +119,7 @@ func TestNodeThatCannotBeCalledIsNotReady(t *testing.T) {
 }
 
 func TestLoneNodeRestartsWithoutAJoinerThatNeverCame(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			r.writeFor(time.Second)

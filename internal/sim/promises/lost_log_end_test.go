@@ -65,6 +65,7 @@ func (r *rig) loseEntriesOf(request func(*sim.Machine) error) *sim.Machine {
 }
 
 func TestLoneNodeGoesOnAfterTheLossOfItsLogsEndIsAccepted(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m := r.loseLogEnd()
@@ -83,6 +84,7 @@ func TestLoneNodeGoesOnAfterTheLossOfItsLogsEndIsAccepted(t *testing.T) {
 }
 
 func TestLoneNodeBehindTheCutForNoKnownReasonServesNothing(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m := r.loseLogEnd()
@@ -114,6 +116,7 @@ func (r *rig) killInLeaps(m *sim.Machine, then func(stopped bool)) (stops int) {
 }
 
 func TestLoneNodeThatIsKilledAsItLeapsGoesOn(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m := r.loseLogEnd()
@@ -131,6 +134,7 @@ func TestLoneNodeThatIsKilledAsItLeapsGoesOn(t *testing.T) {
 
 // Without 0-cut-ahead the node leaves a stopped group to the operator, who can only name a node that answers.
 func TestOverrideThatFinishesAnotherSucceeds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m, finished := r.loseLogEnd(), 0
@@ -227,6 +231,7 @@ func pointsIn(raw []chart.Line) (points int64) {
 
 // The log loses all since before the slices were replaced. The checkpoints are those of the last moment.
 func TestAcceptingALostLogEndDeletesNoOlderPoint(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m, early := r.sealAlone()
@@ -264,6 +269,7 @@ func TestAcceptingALostLogEndDeletesNoOlderPoint(t *testing.T) {
 
 // Here the checkpoints are old too. The new slices are then the only copies of points that the manifest cannot find.
 func TestLoneNodeThatMissesASliceKeepsThoseThatItDoesNotKnow(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			m, early := r.sealAlone()
@@ -299,6 +305,7 @@ func TestLoneNodeThatMissesASliceKeepsThoseThatItDoesNotKnow(t *testing.T) {
 
 // Entries of its own would soon take the places of those that it lacks, and so hide that.
 func TestALeaderBehindTheCutDoesNoUpkeep(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1} }, func(r *rig) {
 			r.homeTuning.SealPoints, r.homeTuning.SealAge = 1<<20, time.Hour
@@ -323,6 +330,7 @@ func TestALeaderBehindTheCutDoesNoUpkeep(t *testing.T) {
 
 // A new leader's first entry would take the place of the lost one.
 func TestLoneNodeOneEntryBehindTheCutServesNothing(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result { // in some, an entry of upkeep is lost too
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1} }, func(r *rig) {
 			m := r.loseEntriesOf(func(m *sim.Machine) error {

@@ -60,6 +60,7 @@ func (r *rig) overrideOne(lost *sim.Machine) {
 }
 
 func TestTwoHoldersAreReadyWithoutASliceThatTheOverrideLost(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			_, holders, _ := r.loseSlice()
@@ -74,6 +75,7 @@ func TestTwoHoldersAreReadyWithoutASliceThatTheOverrideLost(t *testing.T) {
 
 // No copy of the group's state can be read, so the heir names slices that were merged away.
 func TestNodesAreReadyAfterAnOverrideFromAnOldDisk(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			l, _ := r.leaveALaggard(true)
@@ -95,6 +97,7 @@ func TestNodesAreReadyAfterAnOverrideFromAnOldDisk(t *testing.T) {
 
 // Such a slice's holders may all still be members.
 func TestHoldersAreReadyWithoutASliceOfARestartedGroup(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			r.Sleep(5 * time.Minute)
@@ -122,6 +125,7 @@ func TestHoldersAreReadyWithoutASliceOfARestartedGroup(t *testing.T) {
 
 // The last copy is on a node that is down: a holder, however long, or another node that does not yet count as dead.
 func TestNoSliceIsGivenUpThatANodeMayHave(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			r.deadAfter = 30 * time.Second
@@ -164,6 +168,7 @@ func (r *rig) inNoCommonGroup(some, others []*sim.Machine) (a, b *sim.Machine, _
 }
 
 func TestRemovalOfAHolderOfALostSliceEnds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			_, holders, _ := r.loseSlice()
@@ -193,6 +198,7 @@ func (r *rig) sealedOnThree() (path string) {
 }
 
 func TestAnHeirIsReadyWithoutASliceThatTheOverrideLost(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			path := r.sealedOnThree()
@@ -207,6 +213,7 @@ func TestAnHeirIsReadyWithoutASliceThatTheOverrideLost(t *testing.T) {
 }
 
 func TestARestoreGoesOnPastASliceThatHasNoCopy(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			path := r.sealedOnThree()
@@ -248,6 +255,7 @@ func (r *rig) pointsApartFrom(path string) (points int64) {
 }
 
 func TestARestoreBringsBackTheNeighboursOfALostSlice(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1, filePoints: 1 << 20} }, func(r *rig) {
 			m, at := r.Machines[0], []int64{sim.Epoch.Add(-time.Second).UnixNano()}

@@ -12,6 +12,7 @@ import (
 )
 
 func TestWindowsWithSteadyLateWritesAreOffloaded(t *testing.T) {
+	t.Parallel()
 	const window = 24 * time.Hour
 	var broken error
 	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1, window: window} }, func(r *rig) {

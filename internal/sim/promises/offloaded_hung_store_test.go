@@ -27,6 +27,7 @@ func (r *rig) offloadAroundMidRun() {
 }
 
 func TestDeletesThatWaitForAStoreHoldUpNoSealAndNoRecentDelete(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.offloadAroundMidRun()
 		r.stores.Fault = sim.StoreHangs
@@ -67,6 +68,7 @@ func TestDeletesThatWaitForAStoreHoldUpNoSealAndNoRecentDelete(t *testing.T) {
 }
 
 func TestSideFilesThatWaitForAStoreHoldUpNoRecentOne(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return withOffloadedSeasons(seed, []int{1}, func(r *rig) {
 			m := r.Any()
@@ -93,6 +95,7 @@ func TestSideFilesThatWaitForAStoreHoldUpNoRecentOne(t *testing.T) {
 }
 
 func TestAPurgeThatWaitsForAStoreHoldsUpNoRecentOne(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.offloadAroundMidRun()
 		deleteFrom := func(start time.Duration) {
@@ -121,6 +124,7 @@ func TestAPurgeThatWaitsForAStoreHoldsUpNoRecentOne(t *testing.T) {
 }
 
 func TestARecallThatWaitsForAStoreHoldsUpNoRemoval(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64) sim.Result {
 		return simulate(seed&^growing, []int{4}, func(r *rig) {
 			r.offloadHistory()
@@ -144,6 +148,7 @@ func TestARecallThatWaitsForAStoreHoldsUpNoRemoval(t *testing.T) {
 }
 
 func TestARecallThatWaitsForAStoreHoldsUpNoRepair(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed&^growing, func(*sim.World) shape { return shape{nodes: 4, groups: 1, windows: 2} }, func(r *rig) {
 			r.offloadHistory()

@@ -11,6 +11,7 @@ import (
 )
 
 func TestNeighbouringOffloadedSeriesShareTheirRequests(t *testing.T) {
+	t.Parallel()
 	const many, mostRequests = 600, 12
 	sim.Replay(t, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 1, filePoints: 1 << 20} }, func(r *rig) {

@@ -26,6 +26,7 @@ func (r *rig) copyStoreAndGoOn() {
 func (r *rig) discardColdStore() { r.Must(r.backups.Mount(r.World.Main()).RemoveAll("/cold")) }
 
 func TestMovingToACopyOfTheStoreBringsWhatTheCopyLacks(t *testing.T) {
+	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
 		r.copyStoreAndGoOn()
 		r.Must(r.changeOffload(r.Any(), offloadTo(otherStore)))
@@ -36,6 +37,7 @@ func TestMovingToACopyOfTheStoreBringsWhatTheCopyLacks(t *testing.T) {
 }
 
 func TestACopyStandsInForALostStoreOnlyByOrderAndShowsWhatItLacks(t *testing.T) {
+	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
 		r.copyStoreAndGoOn()
 		r.discardColdStore()
@@ -54,6 +56,7 @@ func TestACopyStandsInForALostStoreOnlyByOrderAndShowsWhatItLacks(t *testing.T) 
 
 // The heir's own disk, and at first the copy of its group's state, still name the objects.
 func TestAStoreThatWasLeftIsNotNeededByAnHeir(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: 3} }, func(r *rig) {
 			r.homeTuning.FloorDelay = time.Minute // so that copies of the state are rare
@@ -86,6 +89,7 @@ func TestAStoreThatWasLeftIsNotNeededByAnHeir(t *testing.T) {
 }
 
 func TestAMoveThatIsCalledOffLeavesNothingInTheOtherStore(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 30} }, func(r *rig) {
 			r.offloadHistory()
@@ -112,8 +116,9 @@ func TestAMoveThatIsCalledOffLeavesNothingInTheOtherStore(t *testing.T) {
 
 // Release 0.6.0 can clear no field of a topology that has one which it does not know.
 func TestUntilTheUpgradeIsCompleteACopyYieldsWithNoNewField(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
-		size := shape{nodes: 3, groups: 1, windows: 2, addresses: true, release: cluster.Release6}
+		size := shape{nodes: 3, groups: 1, windows: 2, addresses: true, release: cluster.Version5}
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			r.offloadHistory()
 			s := &site{rig: r}
@@ -124,7 +129,7 @@ func TestUntilTheUpgradeIsCompleteACopyYieldsWithNoNewField(t *testing.T) {
 			s.awaitCopy(copies)
 			r.Sleep(time.Minute)
 			got := r.nodes[copies[0].Process].Control.Topology()
-			if got.Has(cluster.Release61) || !got.Offload.Stores[0].Yielded || got.YieldedAt != 0 {
+			if got.Has(cluster.Version6) || !got.Offload.Stores[0].Yielded || got.YieldedAt != 0 {
 				r.World.Failf("at version %d the copy has %+v, and yielded at %d", got.InUse(), got.Offload, got.YieldedAt)
 			}
 		})

@@ -24,6 +24,7 @@ func (r *rig) requireStatusNames(object string) {
 }
 
 func TestTheStatusNamesAnObjectThatIsDamagedUntilItIsMendedOrDead(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(string) string{
 		"emptied": func(string) string { return "" },
 		"cut":     func(data string) string { return data[:len(data)-1] },
@@ -52,6 +53,7 @@ func TestTheStatusNamesAnObjectThatIsDamagedUntilItIsMendedOrDead(t *testing.T) 
 }
 
 func TestTheStatusNamesALostObjectThatOnlyAChildNeeds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 2} }, func(r *rig) {
 			moving := slices.IndexFunc(r.ledger.series, func(s series.Series) bool { return cluster.HomeOf(s.Device, 2) == 1 })
@@ -76,6 +78,7 @@ func (r *rig) entries() []string {
 }
 
 func TestAFullOffloadStoreIsFreedUnlessACopyOfTheClusterSpeaks(t *testing.T) {
+	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
 		r.Await(sweepLimit, r.swept)
 		before := r.objects()
@@ -98,6 +101,7 @@ func TestAFullOffloadStoreIsFreedUnlessACopyOfTheClusterSpeaks(t *testing.T) {
 }
 
 func TestAFormerStoreThatIsGoneBlocksNoTakeOver(t *testing.T) {
+	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
 		r.Must(r.changeOffload(r.Any(), offloadTo(otherStore)))
 		r.awaitOffload(r.Any())
@@ -112,6 +116,7 @@ func TestAFormerStoreThatIsGoneBlocksNoTakeOver(t *testing.T) {
 }
 
 func TestARefusedTakeOverLeavesTheStoreAsItWas(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
 		shared, before := r.backups, r.storedFiles()
@@ -126,6 +131,7 @@ func TestARefusedTakeOverLeavesTheStoreAsItWas(t *testing.T) {
 }
 
 func TestBackupsAroundTheOffloadStoreGoOnButNoneBegin(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.Must(r.changeOffload(r.Any(), offloadTo(backupPlace.URL+"/cold")))
 		if _, err := r.try(r.Any(), backups.Request{Action: backups.Create}); !cluster.Is(err, cluster.BadRequest) {

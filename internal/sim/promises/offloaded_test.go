@@ -81,6 +81,7 @@ func withOffloadedHistory(t *testing.T, main func(*rig)) {
 }
 
 func TestAStoreInTroubleHoldsUpNoLiveWriteAndNoRecentChart(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []sim.StoreFault{sim.StoreSlow, sim.StoreDown, sim.StoreHangs, sim.StoreRefuses, sim.StoreLies} {
 		t.Run(string(fault), func(t *testing.T) {
 			withOffloadedHistory(t, func(r *rig) {
@@ -120,6 +121,7 @@ func TestAStoreInTroubleHoldsUpNoLiveWriteAndNoRecentChart(t *testing.T) {
 }
 
 func TestAChartWithoutTheStoreNamesAllOffloadedRanges(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []sim.StoreFault{sim.StoreDown, sim.StoreHangs} {
 		withOffloadedHistory(t, func(r *rig) {
 			for _, s := range r.ledger.series {
@@ -161,6 +163,7 @@ func TestAChartWithoutTheStoreNamesAllOffloadedRanges(t *testing.T) {
 }
 
 func TestALostOrNewNodeCopiesNoOffloadedPoint(t *testing.T) {
+	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
 		r.Await(recoveryLimit, r.hasSideFiles)
 		r.stores.Around = func(m *sim.Machine, call string) {
@@ -187,6 +190,7 @@ func TestALostOrNewNodeCopiesNoOffloadedPoint(t *testing.T) {
 }
 
 func TestAnExportOutlastsTheOffloadingOfItsPoints(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.writeHistory()
 		r.Sleep(time.Minute)
@@ -210,6 +214,7 @@ func TestAnExportOutlastsTheOffloadingOfItsPoints(t *testing.T) {
 }
 
 func TestABackupOfOffloadedPointsNeedsNoOtherStoreAndItsClusterTouchesNone(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		var (
 			stored map[string]string
@@ -257,6 +262,7 @@ func TestABackupOfOffloadedPointsNeedsNoOtherStoreAndItsClusterTouchesNone(t *te
 }
 
 func TestAnObjectOutlastsItsPointsByTheDelayWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
 		const delay = 4 * time.Minute
 		r.Must(r.changeOffload(r.Any(), admin.OffloadChange{DeleteAfter: new(delay)}))
@@ -293,6 +299,7 @@ func (r *rig) storeIsEmpty() error {
 
 // Each seed has a node lose its power before or after another of the calls that change the store, or that check an upload.
 func TestACrashAtAnyStepOfOffloadingLosesNothing(t *testing.T) {
+	t.Parallel()
 	const steps = 64
 	totals := sim.Seeds(t, steps, func(step uint64) sim.Result {
 		return simulateShape(2, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 1, filePoints: 1 << 20} }, func(r *rig) {
@@ -328,6 +335,7 @@ func TestACrashAtAnyStepOfOffloadingLosesNothing(t *testing.T) {
 }
 
 func TestNeitherACopyOfAClusterNorItsOriginalDeletesWhatTheOtherNeeds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 3, func(r *rig) {
 			r.offloadHistory()
@@ -362,6 +370,7 @@ func TestNeitherACopyOfAClusterNorItsOriginalDeletesWhatTheOtherNeeds(t *testing
 
 // Nothing tells such a copy from the original, but for the token.
 func TestAnOldCopyAtTheSameAddressesDeletesNothing(t *testing.T) {
+	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
 		disks := make([]*sim.Disk, len(r.Machines))
 		for i, m := range r.Machines {
@@ -390,6 +399,7 @@ func TestAnOldCopyAtTheSameAddressesDeletesNothing(t *testing.T) {
 }
 
 func TestAnOverrideFromADiskOlderThanTheOffloadLosesNoOffloadedPoint(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: 3} }, func(r *rig) {
 			r.homeTuning.FloorDelay = 2 * time.Minute // so that copies of the state are rare
@@ -420,6 +430,7 @@ func TestAnOverrideFromADiskOlderThanTheOffloadLosesNoOffloadedPoint(t *testing.
 }
 
 func TestAStoreThatIsNotMountedTakesNoSlice(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
 		r.Must(r.backups.Mount(r.World.Main()).RemoveAll("/cold"))
@@ -439,6 +450,7 @@ func TestAStoreThatIsNotMountedTakesNoSlice(t *testing.T) {
 }
 
 func TestTheStatusNamesALostObjectThatNobodyHasRead(t *testing.T) {
+	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
 		r.Await(sweepLimit, r.swept)
 		path := r.objects()[0]
@@ -454,6 +466,7 @@ func TestTheStatusNamesALostObjectThatNobodyHasRead(t *testing.T) {
 }
 
 func TestANodeBecomesReadyWhileUploadsHang(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
 		r.stores.Fault = sim.StoreHangs
@@ -468,6 +481,7 @@ func TestANodeBecomesReadyWhileUploadsHang(t *testing.T) {
 
 // The leader has told a holder to drop its copies, and the slices come back before the holder acts on that.
 func TestSlicesThatComeBackAtOnceKeepTheirCopies(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64) sim.Result {
 		return simulate(seed, []int{1, 3}, func(r *rig) {
 			r.writeHistory()
@@ -489,6 +503,7 @@ func TestSlicesThatComeBackAtOnceKeepTheirCopies(t *testing.T) {
 }
 
 func TestAStoreThatSomeNodeDoesNotShareIsRefused(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.backups = r.World.NewDisk()
 		r.restartCold(r.Any())
@@ -499,6 +514,7 @@ func TestAStoreThatSomeNodeDoesNotShareIsRefused(t *testing.T) {
 }
 
 func TestAStoreThatSpoilsUploadsIsNotBelieved(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
 		r.stores.Fault = sim.StoreSpoils
@@ -509,6 +525,7 @@ func TestAStoreThatSpoilsUploadsIsNotBelieved(t *testing.T) {
 
 // The job's first objects lie in the store for longer than the delay, while no group names them yet.
 func TestTheObjectsOfALongUploadStay(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 30} }, func(r *rig) {
 			r.writeHistory()
@@ -528,6 +545,7 @@ func TestTheObjectsOfALongUploadStay(t *testing.T) {
 
 // The only device moves, so the child has nothing to rewrite.
 func TestAChildKeepsTheObjectsThatItsParentHasDropped(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 2} }, func(r *rig) {
 			moving := slices.IndexFunc(r.ledger.series, func(s series.Series) bool { return cluster.HomeOf(s.Device, 2) == 1 })
@@ -544,6 +562,7 @@ func TestAChildKeepsTheObjectsThatItsParentHasDropped(t *testing.T) {
 }
 
 func TestCopiesGoWhileMoreSlicesKeepBeingOffloaded(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 400} }, func(r *rig) {
 			r.homeTuning.FloorDelay = time.Minute
@@ -562,6 +581,7 @@ func TestCopiesGoWhileMoreSlicesKeepBeingOffloaded(t *testing.T) {
 }
 
 func TestANodeThatIsStartingMayBeAskedForOffloadedPoints(t *testing.T) {
+	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
 		asker := r.Machines[r.topology().Groups[0].Replicas[0]-1]
 		starter := r.Machines[int(asker.ID)%len(r.Machines)]
@@ -583,6 +603,7 @@ func TestANodeThatIsStartingMayBeAskedForOffloadedPoints(t *testing.T) {
 
 // The sweeper adds entries to the store's ledger too, at any moment.
 func TestAChangeOfOffloadingOutlastsAnotherEntryInTheLedger(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1, 3}, func(r *rig) {
 			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))

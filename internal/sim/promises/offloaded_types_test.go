@@ -46,6 +46,7 @@ func (r *rig) postLive(name series.Series, kind series.Type) error {
 }
 
 func TestAnIntegerThatWaitsForAStoreHoldsUpNoOtherWrite(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []sim.StoreFault{sim.StoreSlow, sim.StoreDown, sim.StoreHangs} {
 		onThreeNodes(t, func(r *rig) {
 			r.hollowOut(fault)
@@ -68,6 +69,7 @@ func TestAnIntegerThatWaitsForAStoreHoldsUpNoOtherWrite(t *testing.T) {
 }
 
 func TestALiveIntegerAfterErasedFloatsNeedsNoStore(t *testing.T) {
+	t.Parallel()
 	var broken error
 	result := simulate(1, []int{3}, func(r *rig) {
 		r.hollowOut(sim.StoreDown)

@@ -28,6 +28,7 @@ var offloadMoments = []string{
 
 // The other tests' clients and checks, while windows go to two faulty stores and come back, and nodes fail.
 func TestOffloadingUnderFaults(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name  string
 		quick int
@@ -49,7 +50,10 @@ func TestOffloadingUnderFaults(t *testing.T) {
 	}
 }
 
-func TestOffloadSeedsRepeat(t *testing.T) { sim.Repeats(t, 1, offloadWithLedger) }
+func TestOffloadSeedsRepeat(t *testing.T) {
+	t.Parallel()
+	sim.Repeats(t, 1, offloadWithLedger)
+}
 
 func offloadWithLedger(seed uint64) sim.Result {
 	return simulate(seed, []int{1, 2, 3, 3, 4, 5}, func(r *rig) {

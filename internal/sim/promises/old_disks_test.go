@@ -61,6 +61,7 @@ func (r *rig) problems(through *sim.Machine) (problems []string) {
 
 // All three disks of a group are put back at once. No promise covers that, but it must not pass in silence.
 func TestGroupBehindTheCutServesNothing(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, control, home []*sim.Machine) {
 			r.writeFor(time.Second)
@@ -100,6 +101,7 @@ func TestGroupBehindTheCutServesNothing(t *testing.T) {
 
 // The two are a majority of every membership that their disks know.
 func TestOldCopiesOfTwoRemovedNodesStartTogether(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			op, ghosts := operator{rig: r}, slices.Clone(r.Machines[:2])
@@ -137,6 +139,7 @@ func TestOldCopiesOfTwoRemovedNodesStartTogether(t *testing.T) {
 
 // A node that took it for newer would find itself in no group, and delete its replicas.
 func TestTopologyThatALoneNodeMadeIsNotLearned(t *testing.T) {
+	t.Parallel()
 	result := simulate(1, []int{1}, func(r *rig) {
 		alone := r.topology().Next()
 		r.outgrow()

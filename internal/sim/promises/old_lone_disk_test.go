@@ -35,6 +35,7 @@ func (r *rig) requireWaitForSeeds(m *sim.Machine) {
 
 // The other nodes are cut off, or down, for as long as it likes.
 func TestAnOldLoneDiskNeverServes(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 16, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 1, func(r *rig) {
 			first, midway := r.Machines[0], seed%2 == 0
@@ -64,6 +65,7 @@ func TestAnOldLoneDiskNeverServes(t *testing.T) {
 
 // One seed has lost its disk as well, and so knows of no cluster.
 func TestAnOldLoneDiskWaitsForEverySeed(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 1, func(r *rig) {
 			first := r.Machines[0]
@@ -78,6 +80,7 @@ func TestAnOldLoneDiskWaitsForEverySeed(t *testing.T) {
 
 // It has no replicas any more, so only its own questions reach the others.
 func TestAnOldLoneDiskCatchesUpThroughItsSeeds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 1, func(r *rig) {
 			first := r.Machines[0]
@@ -101,6 +104,7 @@ func TestAnOldLoneDiskCatchesUpThroughItsSeeds(t *testing.T) {
 
 // An override does not prove that the disk which it made is the latest.
 func TestAnHeirsOldDiskNeverServes(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 3, func(r *rig) {
 			heir, lost := r.Machines[0], r.Machines[1:]
@@ -131,6 +135,7 @@ func TestAnHeirsOldDiskNeverServes(t *testing.T) {
 }
 
 func TestAnHeirThatRestartsGoesOnOnceItIsToldAgain(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 3, func(r *rig) {
 			heir, lost := r.Machines[0], r.Machines[1:]
@@ -152,6 +157,7 @@ func TestAnHeirThatRestartsGoesOnOnceItIsToldAgain(t *testing.T) {
 }
 
 func TestANodeThatWasAloneDoesNotStartWithoutSeeds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 1, func(r *rig) {
 			first := r.Machines[0]
@@ -167,6 +173,7 @@ func TestANodeThatWasAloneDoesNotStartWithoutSeeds(t *testing.T) {
 
 // So no joiner can stop it, or leave it with a disk that it would wrongly believe.
 func TestALoneNodeAdmitsOnlyItsSeeds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 1, func(r *rig) {
 			first := r.Machines[0]
@@ -189,6 +196,7 @@ func TestALoneNodeAdmitsOnlyItsSeeds(t *testing.T) {
 // Its flags wrongly say that it is alone. While it is cut off it makes a history of its own, in ever higher terms. No client
 // reaches it meanwhile.
 func TestALoneDiskThatWasWronglyBelievedIsGivenUp(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 1, func(r *rig) {
 			first := r.Machines[0]
@@ -216,6 +224,7 @@ func TestALoneDiskThatWasWronglyBelievedIsGivenUp(t *testing.T) {
 
 // Its flags say that it is alone, and its disk is as it would be had it been stopped when the copy was made.
 func TestALoneNodeGoesOnFromAnOldDisk(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 1, func(r *rig) {
 			m := r.Machines[0]
@@ -233,6 +242,7 @@ func TestALoneNodeGoesOnFromAnOldDisk(t *testing.T) {
 }
 
 func TestANodeOnItsOldLoneDiskFailsNoWriteThatItTakesIn(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return simulateProcesses(seed, 1, func(r *rig) {
 			first := r.Machines[0]

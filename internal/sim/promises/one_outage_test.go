@@ -13,6 +13,7 @@ import (
 
 // With one node failed, every request through another must succeed within a second of virtual time.
 func TestOneOutageStopsNothing(t *testing.T) {
+	t.Parallel()
 	for _, outage := range sim.Outages {
 		t.Run(outage.Name, func(t *testing.T) {
 			sim.Seeds(t, 4, func(seed uint64) sim.Result {
@@ -24,6 +25,7 @@ func TestOneOutageStopsNothing(t *testing.T) {
 
 // The same holds when the points are in files, and no node can keep those in memory.
 func TestOneOutageStopsNothingOnColdFiles(t *testing.T) {
+	t.Parallel()
 	for _, outage := range slices.Concat(sim.Outages, sim.ReadOutages) {
 		t.Run(outage.Name, func(t *testing.T) {
 			totals := sim.Seeds(t, 3, func(seed uint64) sim.Result {
@@ -85,6 +87,7 @@ func rideOut(r *rig, outage sim.Outage) {
 }
 
 func TestDeletesFailNoWriteBesideACutLink(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.writeFor(time.Second)
 		a, b := r.Machines[1], r.Machines[2]

@@ -304,7 +304,7 @@ const holdTime = 28 * time.Second
 func besideAnOpenJob(seed uint64, groups int, run func(*openJob), strike func(*openJob, []*sim.Machine)) sim.Result {
 	size := shape{nodes: 12, groups: groups, windows: 4, filePoints: 1 << 20}
 	if seed%2 == 0 && groups == 1 { // transfers wait for the upgrade
-		size.release = cluster.Release6
+		size.release = cluster.Version5
 	}
 	return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 		j := &openJob{rig: r, gateway: r.Machines[r.topology().Groups[0].Replicas[0]-1]}
@@ -340,6 +340,7 @@ func besideAnOpenJob(seed uint64, groups int, run func(*openJob), strike func(*o
 
 // All holders of a file that is not yet logged go, one after the other.
 func TestEveryJobOutlastsEveryChangeOfMembers(t *testing.T) {
+	t.Parallel()
 	for _, kind := range jobKinds {
 		for _, change := range memberChanges {
 			t.Run(kind.name+"/"+change.name, func(t *testing.T) {
@@ -361,6 +362,7 @@ func TestEveryJobOutlastsEveryChangeOfMembers(t *testing.T) {
 
 // Two holders die while a seal waits, and the third as soon as the seal is logged.
 func TestAJobMakesUpForItsLostCopiesBeforeItIsLogged(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return besideAnOpenJob(seed, 1, jobKinds[0].run, func(j *openJob, holders []*sim.Machine) {
 			holders[0].Retire()
@@ -375,6 +377,7 @@ func TestAJobMakesUpForItsLostCopiesBeforeItIsLogged(t *testing.T) {
 }
 
 func TestARemovalWaitsForTheJobsOfALeaderThatIsNotUpgraded(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return besideAnOpenJob(2*seed, 1, jobKinds[0].run, func(j *openJob, holders []*sim.Machine) {
 			j.leaderOf(0).Net.Handle("repair.Release", func(context.Context, cluster.NodeID, []byte) ([]byte, error) {
@@ -389,6 +392,7 @@ func TestARemovalWaitsForTheJobsOfALeaderThatIsNotUpgraded(t *testing.T) {
 
 // The new leader has yet to learn where the steps' files lie.
 func TestARemovalWaitsForAReplacementThatAnotherLeaderBegan(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		result := besideAnOpenJob(2*seed+1, 1, (*openJob).replace, func(j *openJob, holders []*sim.Machine) {
 			j.gateway.Isolate()

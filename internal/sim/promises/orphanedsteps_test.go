@@ -68,6 +68,7 @@ func (s *stalledReplacement) wantValues(want float64) {
 }
 
 func TestAReplacementWhoseGatewayDiedHoldsUpNoStart(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return stallReplacement(seed, func(s *stalledReplacement) {
 			s.gateway.Kill()
@@ -81,6 +82,7 @@ func TestAReplacementWhoseGatewayDiedHoldsUpNoStart(t *testing.T) {
 }
 
 func TestAReplacementOutlastsItsSendersSilence(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return stallReplacement(seed, func(s *stalledReplacement) {
 			s.wait()
@@ -91,6 +93,7 @@ func TestAReplacementOutlastsItsSendersSilence(t *testing.T) {
 }
 
 func TestALongReplacementOutlastsAnyOtherNode(t *testing.T) {
+	t.Parallel()
 	restart := func(s *stalledReplacement, m *sim.Machine) {
 		m.Kill()
 		s.Sleep(s.World.Between(0, 2*time.Second))
@@ -131,6 +134,7 @@ func TestALongReplacementOutlastsAnyOtherNode(t *testing.T) {
 }
 
 func TestStepsThatNoLeaderAndNoGatewayKnowsHoldUpNoStart(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return stallReplacement(seed, func(s *stalledReplacement) {
 			s.cutPower(nil)
@@ -142,6 +146,7 @@ func TestStepsThatNoLeaderAndNoGatewayKnowsHoldUpNoStart(t *testing.T) {
 }
 
 func TestALongReplacementOutlastsASplit(t *testing.T) {
+	t.Parallel()
 	var outcome error
 	result := stallReplacement(1, func(s *stalledReplacement) {
 		s.announceSplit(s.gateway)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestAnOverrideOnASurvivorThatWasCutOffExpiresNothingByADeletedRule(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		const points = 60
 		heir := r.Machines[0]

@@ -17,6 +17,7 @@ import (
 
 // Some groups lose the deletes, and others keep the claims to their IDs.
 func TestADeleteThatAnOverrideLostIsNotReportedAsDone(t *testing.T) {
+	t.Parallel()
 	const ids = 16
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{5}, func(r *rig) {
@@ -83,11 +84,13 @@ func TestADeleteThatAnOverrideLostIsNotReportedAsDone(t *testing.T) {
 
 // A group that is born with no devices has heard of no delete, and has its parent's term.
 func TestADeleteThatNoGroupLostIsRepeatedWhileTheClusterGrows(t *testing.T) {
+	t.Parallel()
 	repeatDeleteWhileGrowing(t, 3, (*rig).overrideTwoLost)
 }
 
 // Transfers rewind a finished delete, and a reign leaps as an override does.
 func TestADeleteIsRepeatedAfterAReignWhileDevicesMove(t *testing.T) {
+	t.Parallel()
 	repeatDeleteWhileGrowing(t, 5, func(r *rig) {
 		home := r.topology().Groups[0].Replicas
 		away, restarted := r.Machines[home[0]-1], r.Machines[home[1]-1]

@@ -91,6 +91,7 @@ func (l *laggard) inherit(want []chart.Line) {
 }
 
 func TestAnHeirThatWasAwayFindsItsSlices(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			l, points := r.leaveALaggard(false)
@@ -100,6 +101,7 @@ func TestAnHeirThatWasAwayFindsItsSlices(t *testing.T) {
 }
 
 func TestAnHeirOnAnOldDiskFindsItsSlices(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			l, points := r.leaveALaggard(true)
@@ -110,8 +112,9 @@ func TestAnHeirOnAnOldDiskFindsItsSlices(t *testing.T) {
 
 // No copies of the state are made yet, so the holders keep what the laggard names.
 func TestAnHeirThatWasAwayInAnUpgradeFindsItsSlices(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateSealedAs(seed, cluster.Release5, func(r *rig) {
+		return simulateSealedAs(seed, cluster.Version4, func(r *rig) {
 			l, _ := r.leaveALaggard(false)
 			_, err := r.override(l.heir, l.lost...)
 			r.Must(err)
@@ -122,6 +125,7 @@ func TestAnHeirThatWasAwayInAnUpgradeFindsItsSlices(t *testing.T) {
 }
 
 func TestAnHeirOnAnOldDiskWaitsForTheNodesThatMayHaveItsState(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			l, points := r.leaveALaggard(true)
@@ -159,6 +163,7 @@ func (r *rig) hasOnlyLiveSlices() error {
 }
 
 func TestNoSliceGoesBeforeTheStateIsCopied(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			r.Await(recoveryLimit, r.hasOnlyLiveSlices) // an earlier copy may already allow some to go

@@ -52,6 +52,7 @@ func (r *rig) requireUndisturbed(m *sim.Machine) {
 }
 
 func TestLostJoinerThatTheHeirNeverKnewWakes(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			heir, joiner := r.loseUnknownJoiner()
@@ -76,6 +77,7 @@ func TestLostJoinerThatTheHeirNeverKnewWakes(t *testing.T) {
 
 // An heir that has not restarted gets no time to become ready first.
 func TestLostJoinerWakesRightAfterTheOverride(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			heir, joiner := r.loseUnknownJoiner()
@@ -100,6 +102,7 @@ func TestLostJoinerWakesRightAfterTheOverride(t *testing.T) {
 }
 
 func TestLostJoinerThatCannotBeAskedBack(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			heir, joiner := r.loseUnknownJoiner()
@@ -117,6 +120,7 @@ func TestLostJoinerThatCannotBeAskedBack(t *testing.T) {
 
 // The leader's history may be the false one, so its word that a file is dead does not count.
 func TestDivergedReplicaKeepsItsGroupsFiles(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 2} }, func(r *rig) {
 			keeper, other := r.Machines[2], r.Machines[0]
@@ -158,6 +162,7 @@ func TestDivergedReplicaKeepsItsGroupsFiles(t *testing.T) {
 
 // The two are a majority of the old membership, so they miss no leader and ask nobody.
 func TestAnOverriddenMajorityStopsOnceItReachesTheHeir(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.writeFor(time.Second)
@@ -185,6 +190,7 @@ func TestAnOverriddenMajorityStopsOnceItReachesTheHeir(t *testing.T) {
 
 // The control group keeps its majority, so it is not restarted, and must drop its two lost voters.
 func TestANodeMayRestartAsSoonAsAnOverrideEnds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 5, groups: 1, windows: 2} }, func(r *rig) {
 			r.deadAfter = time.Hour

@@ -96,6 +96,7 @@ func (r *rig) requireRecovery() {
 }
 
 func TestOverridesThatOverlap(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			lost, survivors := r.stall()
@@ -121,6 +122,7 @@ func TestOverridesThatOverlap(t *testing.T) {
 }
 
 func TestLostNodeWakesInAnOverride(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 16, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			lost, survivors := r.stall()
@@ -141,6 +143,7 @@ func TestLostNodeWakesInAnOverride(t *testing.T) {
 
 // The two may go on by themselves for a while, but a write that is acknowledged after the override must stay.
 func TestLostMajorityWakesInAnOverride(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.writeFor(time.Second)
@@ -172,6 +175,7 @@ func TestLostMajorityWakesInAnOverride(t *testing.T) {
 
 // The node that runs the override dies in the middle of it. The lost node may then come back after all.
 func TestInterruptedOverrideIsFinished(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 20, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			lost, survivors := r.stall()
@@ -204,6 +208,7 @@ func TestInterruptedOverrideIsFinished(t *testing.T) {
 
 // Two nodes wake while the override looks at their groups, which have no leader yet and nothing on the lost node.
 func TestOverrideSparesGroupsThatHaveAMajority(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 16, func(seed uint64) sim.Result {
 		return simulate(seed, []int{4}, func(r *rig) {
 			lost, through, sleepers := r.Machines[3], r.Machines[0], r.Machines[1:3]
@@ -250,6 +255,7 @@ func apart(seed uint64, main func(r *rig, control, home []*sim.Machine)) sim.Res
 
 // Only the lost nodes have the latest cut, and the home group falls silent after the override has found it working.
 func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, control, home []*sim.Machine) {
 			r.writeFor(time.Second)
@@ -301,6 +307,7 @@ func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
 
 // Operators name one node again and again, through any other, and so succeed whenever a fault keeps it from answering.
 func TestOverridesUnderFaults(t *testing.T) {
+	t.Parallel()
 	totals := sim.Seeds(t, 10, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3, 3, 4, 5}, func(r *rig) {
 			lost := r.Any()
@@ -340,6 +347,7 @@ func TestOverridesUnderFaults(t *testing.T) {
 
 // The heirs are still sole voters, and their layouts list the lost nodes as leaving.
 func TestHeirRestartsJustAfterAnOverride(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 5, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.writeFor(time.Second)
@@ -356,6 +364,7 @@ func TestHeirRestartsJustAfterAnOverride(t *testing.T) {
 
 // The override dies with its overseer once a group has an heir, and then the lost node wakes.
 func TestRerunOfAnOverrideTakesBackTheNodesThatAnswer(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			lost, survivors := r.stall()
@@ -389,6 +398,7 @@ func TestRerunOfAnOverrideTakesBackTheNodesThatAnswer(t *testing.T) {
 
 // The survivor had caught up, so the ledger allows no loss.
 func TestOverrideAfterALostMajority(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 5, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.every(100*time.Millisecond, r.writeSome)
@@ -404,6 +414,7 @@ func TestOverrideAfterALostMajority(t *testing.T) {
 
 // A group runs on three old disks, and so in later terms. One node then gets its true disk back, and another is lost.
 func TestOverrideChoosesTheReplicaThatHasTheCut(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, control, home []*sim.Machine) {
 			var old []*sim.Disk

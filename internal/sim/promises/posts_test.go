@@ -55,6 +55,7 @@ func (r *rig) post(m *sim.Machine, device int, kept time.Duration) time.Duration
 
 // Posts of many senders share a call, so a leader that fails takes all of them with it.
 func TestPostsOnATickOutlastAnyOneNode(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			gateway, victim, posted := r.Machines[seed%3], r.Machines[(seed+1)%3], int64(0)
@@ -79,12 +80,14 @@ func TestPostsOnATickOutlastAnyOneNode(t *testing.T) {
 
 // A backfill's senders wait for their answers, so they share syncs on a tick that is about as short as their trip.
 func TestABackfillSharesSyncsAndOutlastsAnyOneNode(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, backfillInTicks)
 	sim.Replay(t, backfillInTicks, 11, 55, 59, 104, 20036, 20039, 21007, 21031, 21068, 21073)
 }
 
 // Half of the senders begin while the others' posts are under way.
 func TestTheHalvesOfABackfillComeTogether(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 1} }, func(r *rig) {
 			const senders = 32
@@ -161,6 +164,7 @@ func (r *rig) wantPosts(gateway *sim.Machine, posted int64) {
 }
 
 func TestOnlyBufferedPostsThatAreOnTimeWaitForATick(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			rate := func(senders int, kept time.Duration) (posts int) {
@@ -185,6 +189,7 @@ func TestOnlyBufferedPostsThatAreOnTimeWaitForATick(t *testing.T) {
 
 // Each post has a new point, and may repeat or contradict the one before. So a part that is sent again to a new leader has replays.
 func TestJoinedPostsKeepTheirOwnOutcomesThroughAnyOneNodesFailure(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			gateway, victim, posted := r.Machines[seed%3], r.Machines[(seed+1)%3], int64(0)

@@ -103,6 +103,7 @@ func (r *rig) mustBackUp() *backups.Result {
 
 // The objects of a dropped backup are garbage to the prune, and just what the next backup needs.
 func TestBackupsOutliveAFrozenPrune(t *testing.T) {
+	t.Parallel()
 	for _, at := range [][2]string{{"create", ".catalogue"}, {"delete", ".json"}, {"delete", ".slice"}} {
 		for seed := range uint64(3) {
 			result := simulate(seed, []int{1, 3}, func(r *rig) { r.backUpBesideFrozenPrune(at[0], at[1]) })
@@ -140,6 +141,7 @@ func (r *rig) hearNoReaders() {
 
 // A backup is frozen as it stores its own object or its catalogue, while prunes run that may not hear of it.
 func TestAFrozenBackupIsWholeOrNone(t *testing.T) {
+	t.Parallel()
 	for _, at := range [][2]string{{"put", ".json"}, {"create", ".catalogue"}} {
 		for variant := range 4 {
 			result := simulate(1, []int{1}, func(r *rig) { r.freezeBackup(at[0], at[1], variant&1 > 0, variant&2 > 0) })
@@ -179,7 +181,8 @@ func (r *rig) freezeBackup(call, ending string, heard, outdated bool) {
 }
 
 func TestNodesOfTheLastReleaseMakeAndPruneBackupsWhileAnyLives(t *testing.T) {
-	size := func(*sim.World) shape { return shape{nodes: 4, groups: 2, windows: 2, release: cluster.Release5} }
+	t.Parallel()
+	size := func(*sim.World) shape { return shape{nodes: 4, groups: 2, windows: 2, release: cluster.Version4} }
 	result := simulateShape(1, size, func(r *rig) {
 		r.roll(r.Machines[:3], cluster.NewestVersion)
 		for _, req := range []backups.Request{{Action: backups.Create}, {Action: backups.Prune, Keep: 1}} {

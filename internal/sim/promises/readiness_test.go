@@ -17,6 +17,7 @@ import (
 
 // A node's slices are put back from a copy, and the power fails as soon as it is ready.
 func TestAReadyNodeHasSyncedItsSlices(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			_, holders, _ := r.oneSlice()
@@ -44,6 +45,7 @@ func TestAReadyNodeHasSyncedItsSlices(t *testing.T) {
 
 // A node misses writes and a seal while it is paused or cut off. It is ready again only once it has both.
 func TestANodeThatWasAwayIsNotReadyAtOnce(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 4} }, func(r *rig) {
 			r.deadAfter = time.Hour
@@ -79,6 +81,7 @@ func TestANodeThatWasAwayIsNotReadyAtOnce(t *testing.T) {
 
 // A node hears the control leader, but not the leader of one of its groups.
 func TestANodeThatFallsBehindIsNotReady(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 3, windows: 4} }, func(r *rig) {
 			r.Sleep(10 * time.Second) // the leads spread
@@ -113,6 +116,7 @@ func TestANodeThatFallsBehindIsNotReady(t *testing.T) {
 
 // While one node grows to three, neither the status nor the newcomers may say that a disk can be lost.
 func TestGreenMeansThreeVoters(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 8, windows: 2} }, func(r *rig) {
 			first := r.Machines[0]
@@ -166,6 +170,7 @@ func (r *rig) requireAllSlicesWhenReady(m, source *sim.Machine) {
 }
 
 func TestAJoinerIsNotReadyBeforeItHasTheSlices(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateHistory(seed, 1, func(r *rig) {
 			for range 2 {
@@ -177,6 +182,7 @@ func TestAJoinerIsNotReadyBeforeItHasTheSlices(t *testing.T) {
 
 // While one node of three counts as dead, the manifest names only the other two.
 func TestADeadNodesReplacementIsNotReadyBeforeItHasTheSlices(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateHistory(seed, 3, func(r *rig) {
 			m := r.Machines[2]
@@ -191,6 +197,7 @@ func TestADeadNodesReplacementIsNotReadyBeforeItHasTheSlices(t *testing.T) {
 
 // The joiners cannot wait for a dead node's files, so it waits for them when it is back.
 func TestTheOnlyHolderOfSlicesIsNotReadyUntilTheyAreCopied(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateHistory(seed, 1, func(r *rig) {
 			first := r.Machines[0]
@@ -215,6 +222,7 @@ func TestTheOnlyHolderOfSlicesIsNotReadyUntilTheyAreCopied(t *testing.T) {
 }
 
 func TestAFullJoinerHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateHistory(seed, 1, func(r *rig) {
 			full := r.join()
@@ -227,6 +235,7 @@ func TestAFullJoinerHoldsUpNoOther(t *testing.T) {
 // Seed 9741: a leader that woke from a pause told a node with an empty disk that it lacked no file. The node
 // said that it was ready, so the operator went on to the only other copy.
 func TestReadyNodeHasItsSlices(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 10, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.Sleep(5 * time.Second)

@@ -72,6 +72,7 @@ func (r *rig) statusOn(m *sim.Machine) (status *admin.Status) {
 }
 
 func TestARebootMovesNoSlice(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateDefaults(seed, func(r *rig) {
 			r.Sleep(25 * time.Minute) // until the last merge has replaced its slices
@@ -95,6 +96,7 @@ func TestARebootMovesNoSlice(t *testing.T) {
 
 // Merges may replace young slices meanwhile, so this asks only that none gains a holder.
 func TestARebootCopiesNoSliceThatAwaitsAMerge(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateDefaults(seed, func(r *rig) {
 			_, holders, _ := r.oneSlice()
@@ -120,6 +122,7 @@ func TestARebootCopiesNoSliceThatAwaitsAMerge(t *testing.T) {
 
 // The control leader is restarted meanwhile, which does not lengthen the wait.
 func TestTheSlicesOfANodeThatStaysAwayAreRebuilt(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateDefaults(seed, func(r *rig) {
 			_, holders, other := r.oneSlice()
@@ -144,6 +147,7 @@ func TestTheSlicesOfANodeThatStaysAwayAreRebuilt(t *testing.T) {
 
 // Two holders of a slice are awaited. It does not wait with its last copy, and new slices get three copies elsewhere.
 func TestNoSliceWaitsWithOneCopy(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateDefaults(seed, func(r *rig) {
 			path, holders, other := r.oneSlice()
@@ -169,6 +173,7 @@ func TestNoSliceWaitsWithOneCopy(t *testing.T) {
 // Two nodes are emptied at once. While a slice has one copy, few of those with two get their third:
 // those that are fetched beside it, or in the first spell.
 func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 8, groups: 6, windows: 600} }, func(r *rig) {
 			for range 200 {
@@ -219,6 +224,7 @@ func (r *rig) holderOfTwoCopies(among []*sim.Machine) *sim.Machine {
 }
 
 func TestStatusNamesTheDeadNodesWhenTheControlGroupIsDown(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3, 5, 7}, func(r *rig) {
 			voters := r.topology().Control.Replicas
@@ -247,6 +253,7 @@ func TestStatusNamesTheDeadNodesWhenTheControlGroupIsDown(t *testing.T) {
 }
 
 func TestARestartReadsNoSlice(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			_, holders, _ := r.oneSlice()
@@ -268,6 +275,7 @@ func TestARestartReadsNoSlice(t *testing.T) {
 
 // Rot leaves a file's times alone. The scrub finds it, and the node is restarted before it can fetch another copy.
 func TestARestartForgetsNoDamage(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			path, holders, _ := r.oneSlice()

@@ -106,6 +106,7 @@ func (r *rig) requireReturn() {
 }
 
 func TestServiceReturnsAfterAPowerCutWithoutOneMachine(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return simulateFive(seed, func(r *rig) {
 			r.useOnly(r.Machines...)
@@ -125,6 +126,7 @@ func TestServiceReturnsAfterAPowerCutWithoutOneMachine(t *testing.T) {
 }
 
 func TestServiceReturnsAfterARestartBesideADeadMachine(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64) sim.Result {
 		return simulateFive(seed, func(r *rig) {
 			r.writeFor(time.Second)
@@ -141,6 +143,7 @@ func TestServiceReturnsAfterARestartBesideADeadMachine(t *testing.T) {
 }
 
 func TestThreeNodesSurviveARestartOnceADeadVoterIsDropped(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 10, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.writeFor(time.Second)
@@ -174,6 +177,7 @@ func TestThreeNodesSurviveARestartOnceADeadVoterIsDropped(t *testing.T) {
 
 // "The restarted disk is sound" looks the same as "it is old, and the dead node has the only copy of a write".
 func TestThreeNodesWaitAfterAPowerCutThatKillsOne(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.writeFor(time.Second)
@@ -189,6 +193,7 @@ func TestThreeNodesWaitAfterAPowerCutThatKillsOne(t *testing.T) {
 }
 
 func TestNodesThatStopTogetherDropNobody(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.Machines[0].Kill()
@@ -210,6 +215,7 @@ func TestNodesThatStopTogetherDropNobody(t *testing.T) {
 
 // A confirmed write is on two disks. One machine is away, and the other's disk is put back.
 func TestAGroupWaitsForTheOnlyCopyOfAConfirmedWrite(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 5, groups: 1, windows: 1} }, func(r *rig) {
 			r.writeFor(time.Second)
@@ -235,6 +241,7 @@ func TestAGroupWaitsForTheOnlyCopyOfAConfirmedWrite(t *testing.T) {
 }
 
 func TestRecoveryUnderFaults(t *testing.T) {
+	t.Parallel()
 	const quick = 24
 	totals := sim.Seeds(t, quick, tormentRecovery)
 	for _, name := range []string{"reigns", "splits", "forgotten commits", "blackout without one", "writes", "snapshots checked"} {

@@ -19,6 +19,7 @@ import (
 
 // TestRefreshes holds each refresh to a fresh chart of its snapshot, which TestSimulation holds to the reference.
 func TestRefreshes(t *testing.T) {
+	t.Parallel()
 	const quick = 20
 	totals := sim.Seeds(t, quick, refreshUnderFaults)
 	for _, name := range []string{"lttb-time patches", "m4 patches", "raw patches", "lines sent whole", "deletes", "retention rules", "seals"} {

@@ -18,6 +18,7 @@ import (
 
 // A restore remembers that its series have their IDs, and later adopts files that name them so.
 func TestSeriesAreNotDefinedByAnEntryThatMayBeLost(t *testing.T) {
+	t.Parallel()
 	withForgetting(t, func(f *forgetting) {
 		f.part()
 		numbered := []state.Numbered{{ID: 1000, Series: series.Series{Name: "restored", Device: series.NewDevice(map[string]string{"id": "a"})}}}
@@ -42,6 +43,7 @@ func onCheckpoint(m *sim.Machine, f func() error) {
 
 // The heir's replica is halted while it stores its checkpoint, and the machine that was away comes back just then.
 func TestASlowHeirIsNotDeposed(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, _, home []*sim.Machine) {
 			r.writeFor(time.Second)
@@ -68,6 +70,7 @@ func TestASlowHeirIsNotDeposed(t *testing.T) {
 
 // Another program has filled a disk, but for the little that the log needs.
 func TestNoReignCountsOnADiskWithoutSpaceForIt(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, _, home []*sim.Machine) {
 			r.writeFor(time.Second)
@@ -85,6 +88,7 @@ func TestNoReignCountsOnADiskWithoutSpaceForIt(t *testing.T) {
 }
 
 func TestAGroupGoesOnAfterManyReigns(t *testing.T) {
+	t.Parallel()
 	withForgetting(t, func(f *forgetting) {
 		f.Must(f.on(f.control[0], requestLimit, func(ctx context.Context, n *node.Node) error { // no index fits in 32 bits after it
 			return n.Control.Claim(ctx, cluster.Reign{Term: 1000 * cluster.OverrideLeap, Heir: f.laggard.ID}, 0, f.forgetful.ID)

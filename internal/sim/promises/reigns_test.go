@@ -92,6 +92,7 @@ func (f *forgetting) cover(at cluster.Position) error {
 }
 
 func TestAWriteThatAReignHasLostIsNeverConfirmed(t *testing.T) {
+	t.Parallel()
 	withForgetting(t, func(f *forgetting) {
 		f.part()
 		lost := f.commit()
@@ -108,6 +109,7 @@ func TestAWriteThatAReignHasLostIsNeverConfirmed(t *testing.T) {
 }
 
 func TestACoverThatOvertakesAClaimLeavesNoHeir(t *testing.T) {
+	t.Parallel()
 	withForgetting(t, func(f *forgetting) {
 		f.part()
 		confirmed, overtaken := f.commit(), false
@@ -128,6 +130,7 @@ func TestACoverThatOvertakesAClaimLeavesNoHeir(t *testing.T) {
 }
 
 func TestNoFileIsDeletedForAnEntryThatMayBeLost(t *testing.T) {
+	t.Parallel()
 	withForgetting(t, func(f *forgetting) {
 		dead := func() (count int) {
 			request := &repair.InventoryRequest{Node: f.leader.ID, Sound: []cluster.FileID{{Job: 1}}}
@@ -154,6 +157,7 @@ func TestNoFileIsDeletedForAnEntryThatMayBeLost(t *testing.T) {
 }
 
 func TestNoChildStartsFromASplitThatMayBeLost(t *testing.T) {
+	t.Parallel()
 	withForgetting(t, func(f *forgetting) {
 		n := f.nodes[f.leader.Process]
 		f.Must(f.on(f.leader, requestLimit, func(ctx context.Context, n *node.Node) error {
@@ -183,6 +187,7 @@ func TestNoChildStartsFromASplitThatMayBeLost(t *testing.T) {
 }
 
 func TestAClaimWhoseHeirNeverComesIsReplaced(t *testing.T) {
+	t.Parallel()
 	withForgetting(t, func(f *forgetting) {
 		f.Must(f.on(f.control[0], requestLimit, func(ctx context.Context, n *node.Node) error {
 			return n.Control.Claim(ctx, cluster.Reign{Term: 2 * cluster.OverrideLeap, Heir: f.laggard.ID}, 0, f.forgetful.ID)
@@ -194,6 +199,7 @@ func TestAClaimWhoseHeirNeverComesIsReplaced(t *testing.T) {
 
 // The override restarts one group, with one survivor. Its second voter is another node, which gets no checkpoint for a while.
 func TestAnOverridesHeirConfirmsNothingAlone(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, control, home []*sim.Machine) {
 			r.writeFor(time.Second)
@@ -229,6 +235,7 @@ func TestAnOverridesHeirConfirmsNothingAlone(t *testing.T) {
 
 // The override has stopped the home groups, and is slow to restart them.
 func TestNoReignBeginsInTheMiddleOfAnOverride(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			lost, survivors := r.stall()

@@ -56,6 +56,7 @@ func (r *rig) requireKept(m *sim.Machine) {
 
 // The only copy of a file is on a node that the manifest does not name, and that is down when it is to be removed.
 func TestRemovalWaitsForASilentNodesCopy(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			path, holders, leaver := r.oneSlice()
@@ -73,6 +74,7 @@ func TestRemovalWaitsForASilentNodesCopy(t *testing.T) {
 
 // A drained node has a file that some or all of its holders have lost unawares. Once it is removed, all of them have it.
 func TestRemovalWaitsForEveryHolder(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 9, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			path, _, leaver := r.oneSlice()
@@ -96,6 +98,7 @@ func TestRemovalWaitsForEveryHolder(t *testing.T) {
 
 // A file that is lost already is no reason to keep a node that lacks it too.
 func TestALostFileHoldsUpNoRemoval(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			path, holders, leaver := r.oneSlice()
@@ -110,6 +113,7 @@ func TestALostFileHoldsUpNoRemoval(t *testing.T) {
 
 // A dead member holds the cluster's version back. Its removal still asks the others' disks.
 func TestRemovalInAnOlderClusterAsksTheDisks(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealedAs(seed, cluster.OldestVersion, func(r *rig) {
 			path, _, leaver := r.oneSlice()
@@ -165,6 +169,7 @@ func (r *rig) removeGone(m *sim.Machine) {
 
 // A joiner or an old member dies amid the moves, perhaps beside a drain, and is removed at once or when it is dead.
 func TestRemovalOfANodeThatDiedInAMoveEnds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 24, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3 + int(seed%3), groups: 6, windows: 3} }, func(r *rig) {
 			for range 10 {
@@ -189,6 +194,7 @@ func TestRemovalOfANodeThatDiedInAMoveEnds(t *testing.T) {
 }
 
 func TestRemovalOfANodeThatDiedInASplitEnds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 5, groups: 2, windows: 3} }, func(r *rig) {
 			r.writeSome()
@@ -202,6 +208,7 @@ func TestRemovalOfANodeThatDiedInASplitEnds(t *testing.T) {
 
 // A joiner can call, but cannot be called. Then a member dies.
 func TestAWalledJoinerHoldsUpNoRepair(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 4, groups: 12, windows: 3} }, func(r *rig) {
 			for range 10 {
@@ -234,6 +241,7 @@ func TestAWalledJoinerHoldsUpNoRepair(t *testing.T) {
 
 // A node's disk stalls for good, while it goes on sending heartbeats. First another node is removed, and then that one.
 func TestAStalledDiskHoldsUpNoRemoval(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 5, groups: 8, windows: 3} }, func(r *rig) {
 			r.every(time.Second, r.writeSome)
@@ -253,6 +261,7 @@ func TestAStalledDiskHoldsUpNoRemoval(t *testing.T) {
 
 // Reading the copies takes far longer than one request lasts.
 func TestRemovalEndsOnSlowDisks(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			leaver := r.Any()
@@ -268,6 +277,7 @@ func TestRemovalEndsOnSlowDisks(t *testing.T) {
 }
 
 func TestADrainedNodeThatIsDownHoldsUpNoOffloading(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{4}, func(r *rig) {
 			r.writeHistory()
@@ -286,7 +296,8 @@ func TestADrainedNodeThatIsDownHoldsUpNoOffloading(t *testing.T) {
 
 // A short silence is not enough, since the older node may still be pruning.
 func TestBackupsAreLeftToAnOlderDrainedNodeOnlyUntilItWouldBeDead(t *testing.T) {
-	size := shape{nodes: 4, groups: 2, windows: 2, release: cluster.Release5}
+	t.Parallel()
+	size := shape{nodes: 4, groups: 2, windows: 2, release: cluster.Version4}
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			backUp := func() error {

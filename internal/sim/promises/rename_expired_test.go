@@ -15,6 +15,7 @@ import (
 
 // The copy's gateway stops after it has checked the baton, while a rule comes and goes.
 func TestALateCopyOfARenameBringsNoExpiredPointBack(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		gateway, p := r.Machines[0], &door.Post{Builder: new(batch.Builder), Points: 1}
 		p.Builder.AddColumn(device(firstLeftDevice), "power", []int64{sim.Epoch.Add(-2 * time.Hour).UnixNano()}, []float64{1}, 0)

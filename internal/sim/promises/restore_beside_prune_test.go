@@ -64,6 +64,7 @@ func (r *rig) mustPrune(m *sim.Machine, req backups.Request, dropped int, frees 
 }
 
 func TestAPruneSparesTheBackupOfAReadOnlyRestore(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		id, pruner := r.writeAndBackUp(), r.Machines[1]
 		r.writeAndBackUp()
@@ -79,6 +80,7 @@ func TestAPruneSparesTheBackupOfAReadOnlyRestore(t *testing.T) {
 
 // The prune names the backup, or does not hear of the restore, as it would not of another cluster's.
 func TestARestoreThatAPruneOvertakesSaysSo(t *testing.T) {
+	t.Parallel()
 	for _, named := range []bool{false, true} {
 		onThreeNodes(t, func(r *rig) {
 			id := r.writeAndBackUp()
@@ -111,6 +113,7 @@ func (s frozenStore) Create(ctx context.Context, key string, size int64, body st
 }
 
 func TestAStoreWhoseWritesHangIsRestoredFrom(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		id, m := r.writeAndBackUp(), r.Machines[0]
 		r.nodes[m.Process].Backups.Open = func(at backups.Location) (store.Store, error) {
@@ -123,6 +126,7 @@ func TestAStoreWhoseWritesHangIsRestoredFrom(t *testing.T) {
 }
 
 func TestAKilledRestoreHoldsUpNoPrune(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		id := r.writeAndBackUp()
 		r.writeAndBackUp()
@@ -134,6 +138,7 @@ func TestAKilledRestoreHoldsUpNoPrune(t *testing.T) {
 }
 
 func TestAPruneSparesTheBackupOfARestoreThatWaitsForANode(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		id, m := r.writeAndBackUp(), r.Machines[0]
 		r.writeAndBackUp()
@@ -161,6 +166,7 @@ func (s hidingStore) List(ctx context.Context, dir string) ([]store.Object, erro
 }
 
 func TestBackupsThatNoListingShowsAreFoundAndSpared(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.wrapStores(func(in store.Store, _ *sim.Process) store.Store { return hidingStore{in} })
 		r.writeAndBackUp()

@@ -78,6 +78,7 @@ func (r *rig) writeAndBackUp() string {
 // A node is cut off or paused during a restore, perhaps the one that was asked. It comes back when the others have
 // finished, and the points have been deleted again.
 func TestARestoreThatHasEndedWritesNoMore(t *testing.T) {
+	t.Parallel()
 	const quick = 60
 	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result { return simulate(seed, []int{3, 4}, (*rig).restoreWithoutOne) })
 	if totals["seeds"] >= quick && totals["restores that lost a node"] == 0 {
@@ -146,6 +147,7 @@ func (r *rig) restoreWithoutOne() {
 
 // The second cluster may have another number of groups, and so other owners of the IDs.
 func TestARestoredClusterKnowsItsDeletes(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		var (
 			files map[string]string
@@ -199,6 +201,7 @@ func (r *rig) storeFile(name, data string) {
 
 // The older backup's points are deleted, so a restore of it that went ahead would show.
 func TestARefusedPruneOrRestoreChangesNothing(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result { return simulate(seed, []int{1, 3}, (*rig).askInVain) })
 }
 
@@ -259,6 +262,7 @@ func (r *rig) askInVain() {
 // The restore's command and node die together, and nobody hangs up, so the other nodes go on with their steps.
 // They may add points until the first delete, and must leave alone what is written after it.
 func TestARestoreWhoseNodeDiedUndoesNoDelete(t *testing.T) {
+	t.Parallel()
 	const quick = 40
 	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3, 4}, func(r *rig) {
@@ -279,6 +283,7 @@ func TestARestoreWhoseNodeDiedUndoesNoDelete(t *testing.T) {
 
 // A delete that takes a paused node for dead costs the restore only another try. One beside a live node costs nothing.
 func TestARestoreOutlastsDeletes(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 20, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3, 4}, func(r *rig) {
 			victim, other, outcome := r.pauseRestore()
@@ -321,6 +326,7 @@ func (r *rig) pauseRestore() (asked, other *sim.Machine, outcome func() error) {
 
 // A second run has the later epoch, but is held up before it opens that. The first succeeds, and its points are deleted.
 func TestARestoreThatSucceedsEndsTheRunsBesideIt(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.writeAndBackUp()
@@ -401,14 +407,16 @@ func (r *rig) repeatUnheardRestore() error {
 }
 
 func TestARestoreWhoseAnswerWasLostSucceedsWhenRepeated(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) { r.Must(r.repeatUnheardRestore()) })
 	})
 }
 
 func TestARestoreWhoseAnswerWasLostInAnUpgradeSucceedsWhenRepeated(t *testing.T) {
+	t.Parallel()
 	var outcome error
-	size := shape{nodes: 3, groups: 2, windows: 2, release: cluster.Release6}
+	size := shape{nodes: 3, groups: 2, windows: 2, release: cluster.Version5}
 	if result := simulateShape(1, func(*sim.World) shape { return size }, func(r *rig) { outcome = r.repeatUnheardRestore() }); result.Err != nil {
 		t.Fatal(result.Err)
 	}

@@ -19,6 +19,7 @@ import (
 
 // The restored cluster has other groups, so the IDs have other owners.
 func TestARestoredClusterKnowsItsSpentIDs(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		var (
 			files   map[string]string
@@ -64,6 +65,7 @@ func TestARestoredClusterKnowsItsSpentIDs(t *testing.T) {
 }
 
 func TestARestoredClusterKnowsTheDeletesFromBeforeClaims(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		var files map[string]string
 		d := chart.Deletion{Selectors: []string{anySeries}, Start: math.MinInt64, End: math.MaxInt64, ID: "x", Digest: 1}

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAMoveWaitsWhileItsTakersClocksWouldExpirePoints(t *testing.T) {
+	t.Parallel()
 	placed(t, 3, shape{nodes: 6, groups: 2}, func(r *rig) {
 		r.moveAllTo(0)
 		r.Must(r.changeRules(r.Any(), keepFor(agedDays, "")))
@@ -33,6 +34,7 @@ func TestAMoveWaitsWhileItsTakersClocksWouldExpirePoints(t *testing.T) {
 }
 
 func TestAnOverrideFromAnOldDiskExpiresNothingByADeletedRule(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		const points = 60
 		heir, rule := r.Machines[0], admin.RetentionRule{Keep: 3 * time.Minute}

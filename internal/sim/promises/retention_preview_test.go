@@ -85,6 +85,7 @@ func (r *rig) comeFrom(v cluster.Version, rules ...cluster.RetentionRule) {
 
 // The node that is asked has a clock that is days behind.
 func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
+	t.Parallel()
 	selectors := []string{
 		"", `{_db="plant"}`, `{_db="plant/long"}`, `wind{_db="plant/long"}`, `{_db=~".*/l.ng",turbine="wt-1-north"}`,
 		`{turbine!~".*-(1)-.*"}`, "energy", `{__bucket__!=""}`,
@@ -92,7 +93,7 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1} }, func(r *rig) {
 			r.hold(true)
-			if from := []cluster.Version{cluster.FirstVersion, cluster.Release4, 0}[seed%3]; from != 0 {
+			if from := []cluster.Version{cluster.FirstVersion, cluster.Version3, 0}[seed%3]; from != 0 {
 				r.comeFrom(from, cluster.RetentionRule{Selector: `{_db="plant/long"}`, KeepNanos: int64(2 * 24 * time.Hour)})
 			}
 			for step := range 24 {
@@ -123,8 +124,9 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 }
 
 func TestAnUpgradeExpiresNothingUntilThatIsConfirmed(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		release := []cluster.Version{cluster.FirstVersion, cluster.Release4}[seed%2]
+		release := []cluster.Version{cluster.FirstVersion, cluster.Version3}[seed%2]
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1} }, func(r *rig) {
 			m := r.Machines[0]
 			r.comeFrom(release, cluster.RetentionRule{Selector: `{_db="plant/long"}`, KeepNanos: int64(24 * time.Hour)})
@@ -149,6 +151,7 @@ func TestAnUpgradeExpiresNothingUntilThatIsConfirmed(t *testing.T) {
 }
 
 func TestAChangeIsRefusedIfAnotherCameAfterItsPreview(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.Must(r.changeRules(r.Any(), keepFor(99, "wind")))
@@ -171,6 +174,7 @@ func TestAChangeIsRefusedIfAnotherCameAfterItsPreview(t *testing.T) {
 }
 
 func TestRetentionCannotBeChangedDuringARestore(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.writeAged()
@@ -197,6 +201,7 @@ func TestRetentionCannotBeChangedDuringARestore(t *testing.T) {
 }
 
 func TestAPreviewFailsSoonWithoutTheControlGroup(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.Machines[1].Kill()
@@ -211,6 +216,7 @@ func TestAPreviewFailsSoonWithoutTheControlGroup(t *testing.T) {
 
 // The silent node's clock may yet decide, and so may be the latest.
 func TestAPreviewBesideASlowClockAndASilentNodeCountsAll(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.writeAged()
 		change := keepFor(1, "")
@@ -230,6 +236,7 @@ func TestAPreviewBesideASlowClockAndASilentNodeCountsAll(t *testing.T) {
 }
 
 func TestANewRuleBesideASlowClockAndASilentNodeOpensNoExpiredTime(t *testing.T) {
+	t.Parallel()
 	for _, change := range []admin.RetentionChange{keepFor(4, ""), keepFor(4, "wind"), keepFor(6, "")} {
 		onThreeNodes(t, func(r *rig) {
 			r.writeAged()

@@ -17,6 +17,7 @@ import (
 )
 
 func TestAChangeOfRetentionSucceedsOnlyOnceItHolds(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 7, groups: 7, windows: 1} }, func(r *rig) {
 			silent := r.majorityOfAHomeGroup()
@@ -70,6 +71,7 @@ func (r *rig) requireOldPointsTaken(through *sim.Machine) {
 
 // A new rule is held up on its way to the control leader, and the operator takes it back through another node.
 func TestARuleThatTimedOutDoesNotOutliveItsUndoing(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.Sleep(5 * time.Second)
@@ -106,6 +108,7 @@ func TestARuleThatTimedOutDoesNotOutliveItsUndoing(t *testing.T) {
 
 // The node pauses at each moment of its work on a rule. When it wakes, it has yet to notice that its caller has left.
 func TestARuleWhoseNodePausedDoesNotOutliveItsUndoing(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			keep := func(ctx context.Context, n *node.Node, d time.Duration) error {
@@ -138,6 +141,7 @@ func TestARuleWhoseNodePausedDoesNotOutliveItsUndoing(t *testing.T) {
 
 // All clocks were a year ahead. Whoever leads after that, and whoever missed the reset, live points are held back or stored.
 func TestClosedTimesOutlastLeadersAndEndWithAReset(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			const devices = 8
@@ -189,6 +193,7 @@ func TestClosedTimesOutlastLeadersAndEndWithAReset(t *testing.T) {
 
 // The rule comes while each leader is in a round of expiry for another, and waits for one replica to tell the time.
 func TestANewRuleTakesAllThatWasDueWhenItWasSet(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			const points, tick, keep = 4000, 25 * time.Millisecond, time.Hour

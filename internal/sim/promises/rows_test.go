@@ -13,6 +13,7 @@ import (
 
 // The devices of the other runs have too few fields for rows.
 func TestDevicesOfManyFieldsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return simulate(seed|[]uint64{0, growing, shuffling}[seed%3], []int{1, 3, 3, 4, 5}, func(r *rig) {
 			w, l, op := r.World, r.ledger, operator{rig: r}
@@ -37,6 +38,7 @@ func TestDevicesOfManyFieldsKeepEveryPromise(t *testing.T) {
 }
 
 func TestDevicesOfManyFieldsKeepEveryPromiseOfDeletes(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return tormentSheets(seed|[]uint64{0, growing, shuffling}[seed%3], sheet.RowTwins)
 	})

@@ -21,18 +21,21 @@ import (
 )
 
 func TestATokenFromBeforeASealMovesNoRawPoints(t *testing.T) {
+	t.Parallel()
 	if err := tokenAcrossASeal(t, 0, 7, 0); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestATokenFromBeforeASealSeesKeptAndFetchedRunsOnce(t *testing.T) {
-	_ = tokenAcrossASeal(t, cluster.Release5, 3, 2000) // which has no masks, and so fetches a long run
+	t.Parallel()
+	_ = tokenAcrossASeal(t, cluster.Version4, 3, 2000) // which has no masks, and so fetches a long run
 	_ = tokenAcrossASeal(t, 0, 3, 2000)
 	_ = tokenAcrossASeal(t, 0, 3, 5)
 }
 
 func TestATokenAmongMingledPointsMovesNone(t *testing.T) {
+	t.Parallel()
 	if err := tokenAcrossASeal(t, 0, 7, 8000); err != nil {
 		t.Error(err)
 	}
@@ -150,6 +153,7 @@ func (r *rig) sealOnlyWhenAsked() {
 
 // The points come in four waves that mingle at random. The first is sealed before the token, and the others after it.
 func TestEveryKindOfQueryAtATokenOutlastsASeal(t *testing.T) {
+	t.Parallel()
 	const count, step = 3000, int64(history) / 4000
 	modes := append(slices.Repeat([]string{"on", "off"}, 200), "4b047ba61b0cca8a", "1efeae6b4edbcd18") // the last two share a code
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
@@ -251,6 +255,7 @@ func (r *rig) answersOfEveryKind(m *sim.Machine, scope chart.Scope) (answers []s
 
 // The plan meets twins in a run, which a later read of a shorter span does not.
 func TestAStateHoldsOnBesideStringsOfOneCode(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed&^growing, []int{3}, func(r *rig) {
 			r.sealOnlyWhenAsked()

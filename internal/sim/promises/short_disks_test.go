@@ -63,6 +63,7 @@ func (s *shortOfSpace) seal() []string {
 }
 
 func TestASealGoesRoundTwoShortHolders(t *testing.T) {
+	t.Parallel()
 	withShortDisks(t, shape{nodes: 6}, func(s *shortOfSpace) {
 		fill(s.holders[0])
 		fill(s.holders[1])
@@ -78,6 +79,7 @@ func TestASealGoesRoundTwoShortHolders(t *testing.T) {
 }
 
 func TestARepairGoesRoundAShortHolder(t *testing.T) {
+	t.Parallel()
 	withShortDisks(t, shape{nodes: 8}, func(s *shortOfSpace) {
 		fill(s.holders[0])
 		s.awaitCopies(s.seal(), cluster.Copies)
@@ -85,6 +87,7 @@ func TestARepairGoesRoundAShortHolder(t *testing.T) {
 }
 
 func TestARepairGoesRoundAShortHolderOfSixNodes(t *testing.T) {
+	t.Parallel()
 	counts := withShortDisks(t, shape{nodes: 6}, func(s *shortOfSpace) {
 		fill(s.holders[0])
 		paths := s.seal()
@@ -102,6 +105,7 @@ func TestARepairGoesRoundAShortHolderOfSixNodes(t *testing.T) {
 
 // Any stand-in would have the next window too.
 func TestTheThirdCopyOfSixNodesWaitsForItsShortHolder(t *testing.T) {
+	t.Parallel()
 	withShortDisks(t, shape{nodes: 6}, func(s *shortOfSpace) {
 		fill(s.holders[0])
 		paths := s.seal()
@@ -117,6 +121,7 @@ func TestTheThirdCopyOfSixNodesWaitsForItsShortHolder(t *testing.T) {
 
 // No other node of the short one's zone has space either, so the slice has two copies.
 func TestTheLastCopyWaitsForNoDeadNode(t *testing.T) {
+	t.Parallel()
 	withShortDisks(t, shape{nodes: 9, domains: 3}, func(s *shortOfSpace) {
 		for _, m := range s.Machines {
 			if t := s.topology(); t.Node(m.ID).Domain == t.Node(s.holders[0].ID).Domain {
@@ -134,6 +139,7 @@ func TestTheLastCopyWaitsForNoDeadNode(t *testing.T) {
 
 // The partner's disk fills between the claim of a reign and its checkpoint.
 func TestAReignGoesRoundAPartnerWhoseDiskHasFilled(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, _, home []*sim.Machine) {
 			r.writeFor(time.Second)

@@ -39,6 +39,7 @@ func (r *rig) wantLevels() error {
 }
 
 func TestSideFilesFollowTheirSlices(t *testing.T) {
+	t.Parallel()
 	sim.Replay(t, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 1} }, func(r *rig) {
 			for _, s := range r.ledger.series {
@@ -100,6 +101,7 @@ func (r *rig) restartAll(meanwhile func(*sim.Machine)) {
 }
 
 func TestCoarseLevelsAreKeptOnceAndStillCopied(t *testing.T) {
+	t.Parallel()
 	sim.Replay(t, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 12} }, func(r *rig) {
 			for _, s := range r.ledger.series {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSimulation(t *testing.T) {
+	t.Parallel()
 	const quick = 40
 	totals := sim.Seeds(t, quick, torment)
 	for _, name := range []string{"writes", "bulk writes", "conflicts", "replays", "snapshots checked", "slow exports", "seals", "joins", "fault at .slice"} {
@@ -23,9 +24,15 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
-func TestSeedsThatFoundBugs(t *testing.T) { sim.Replay(t, torment, 706, 887, 1007, 1308, 1661, 9741) }
+func TestSeedsThatFoundBugs(t *testing.T) {
+	t.Parallel()
+	sim.Replay(t, torment, 706, 887, 1007, 1308, 1661, 9741)
+}
 
-func TestSeedsRepeat(t *testing.T) { sim.Repeats(t, 3, torment) }
+func TestSeedsRepeat(t *testing.T) {
+	t.Parallel()
+	sim.Repeats(t, 3, torment)
+}
 
 // moments are the middles of a seal or import, a compaction, a log truncation and a membership change.
 var moments = []string{

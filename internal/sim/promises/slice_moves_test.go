@@ -49,6 +49,7 @@ func (r *rig) sliceHolders() map[string][]*sim.Machine {
 
 // A copy is on its new holder long before the manifest says so. Audits in between must leave it there.
 func TestSlowMoveKeepsItsCopies(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			before := r.sliceHolders()
@@ -95,6 +96,7 @@ func TestSlowMoveKeepsItsCopies(t *testing.T) {
 
 // Each file is on one node only, which the manifest does not name.
 func TestStrayFilesAreFoundAgain(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			for _, m := range r.Machines {

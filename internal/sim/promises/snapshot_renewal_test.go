@@ -11,6 +11,7 @@ import (
 )
 
 func TestARenewedSnapshotOutlivesItsTime(t *testing.T) {
+	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		r.writeSome()
 		scope := chart.Scope{Selectors: []string{anySeries}, Start: math.MinInt64, End: math.MaxInt64, Timeout: requestLimit}

@@ -80,6 +80,7 @@ func (r *rig) announceSplit(m *sim.Machine) {
 
 // The parent's log makes the child anew on a disk from before the split. That replica must not take itself for a new one.
 func TestAChildOnAnOldDiskWaitsForItsPeers(t *testing.T) {
+	t.Parallel()
 	family(t, 8, func(r *rig, names []series.Series) {
 		forgetful, absent, keeper := r.Machines[0], r.Machines[1], r.Machines[2]
 		old := forgetful.Disk.Copy()
@@ -116,6 +117,7 @@ func TestAChildOnAnOldDiskWaitsForItsPeers(t *testing.T) {
 
 // A node sleeps through a split, and another fails as it wakes.
 func TestAChildOutlastsOneOutageAfterAnother(t *testing.T) {
+	t.Parallel()
 	family(t, 8, func(r *rig, names []series.Series) {
 		first, second, live := r.Machines[0], r.Machines[1], r.Machines[2]
 		first.Process.Pause()
@@ -132,6 +134,7 @@ func TestAChildOutlastsOneOutageAfterAnother(t *testing.T) {
 
 // The child does nothing until the parent has rewritten the files and dropped them.
 func TestAChildHasItsFilesWhenItsParentNoLongerDoes(t *testing.T) {
+	t.Parallel()
 	family(t, 4, func(r *rig, names []series.Series) {
 		before := r.Machines[0].Disk.Files()
 		wedge := func(chosen func(cluster.GroupID) bool) {
@@ -156,6 +159,7 @@ func TestAChildHasItsFilesWhenItsParentNoLongerDoes(t *testing.T) {
 
 // A disk from before a split knows nothing of the child, and yet its node must have the child's files to be ready.
 func TestAChildIsRestoredOnADiskThatNeverKnewIt(t *testing.T) {
+	t.Parallel()
 	family(t, 4, func(r *rig, _ []series.Series) {
 		m := r.Any()
 		old := m.Disk.Copy()
@@ -176,6 +180,7 @@ func TestAChildIsRestoredOnADiskThatNeverKnewIt(t *testing.T) {
 }
 
 func TestADeleteAcrossASplitCountsEachPointOnce(t *testing.T) {
+	t.Parallel()
 	family(t, 30, func(r *rig, names []series.Series) {
 		d := chart.Deletion{Exact: names, Start: math.MinInt64, End: math.MaxInt64, DryRun: r.World.Chance(0.4)}
 		if r.World.Chance(0.5) { // all of them move

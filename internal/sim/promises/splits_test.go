@@ -18,6 +18,7 @@ const growing = 1 << 32
 
 // The other tests' clients, faults and checks, while groups split.
 func TestSplitsUnderFaults(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name  string
 		quick int
@@ -58,6 +59,7 @@ func untilOneCanGrow(seed uint64, run func(uint64) sim.Result) sim.Result {
 }
 
 func TestSplitsRepeat(t *testing.T) {
+	t.Parallel()
 	sim.Repeats(t, 1, func(seed uint64) sim.Result { return torment(seed | growing) })
 }
 
@@ -128,6 +130,7 @@ func (r *rig) prompt(name string, request func() error) func() {
 }
 
 func TestAClusterGrowsWithItsNodesAndFailsNoRequest(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 16, windows: 3} }, func(r *rig) {
 			old := func() *sim.Machine { return r.Machines[r.World.Rand.IntN(3)] }
@@ -153,6 +156,7 @@ func TestAClusterGrowsWithItsNodesAndFailsNoRequest(t *testing.T) {
 }
 
 func TestOneOutageInASplitStopsNothing(t *testing.T) {
+	t.Parallel()
 	for _, outage := range sim.Outages {
 		t.Run(outage.Name, func(t *testing.T) {
 			sim.Seeds(t, 4, func(seed uint64) sim.Result {
@@ -177,6 +181,7 @@ func TestOneOutageInASplitStopsNothing(t *testing.T) {
 }
 
 func TestOverrideInASplit(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.every(100*time.Millisecond, r.writeSome)

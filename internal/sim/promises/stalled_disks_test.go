@@ -64,6 +64,7 @@ func (r *rig) requireNoneDead(span time.Duration) {
 }
 
 func TestAQuietNodeWhoseDiskStallsIsGivenUp(t *testing.T) {
+	t.Parallel()
 	withQuietHolder(t, func(r *rig, quiet *sim.Machine) {
 		quiet.Disk.StallUntil = r.World.Now() + time.Hour
 		r.Await(r.deadAfter+2*time.Minute, func() error {
@@ -80,6 +81,7 @@ func TestAQuietNodeWhoseDiskStallsIsGivenUp(t *testing.T) {
 }
 
 func TestAQuietNodeWhoseDiskIsSlowIsNotStuck(t *testing.T) {
+	t.Parallel()
 	withQuietHolder(t, func(r *rig, quiet *sim.Machine) {
 		disk := quiet.Disk
 		least, most := disk.MinSync, disk.MaxSync
@@ -93,6 +95,7 @@ func TestAQuietNodeWhoseDiskIsSlowIsNotStuck(t *testing.T) {
 }
 
 func TestAStallOfAllDisksGivesUpNobody(t *testing.T) {
+	t.Parallel()
 	withQuietHolder(t, func(r *rig, _ *sim.Machine) {
 		for _, m := range r.Machines {
 			m.Disk.StallUntil = r.World.Now() + 90*time.Second
@@ -103,6 +106,7 @@ func TestAStallOfAllDisksGivesUpNobody(t *testing.T) {
 
 // The holder's audit waits for its disk, so it never says what it lacks.
 func TestACopyThatItsHolderNeverConfirmedIsShort(t *testing.T) {
+	t.Parallel()
 	withQuietHolder(t, func(r *rig, quiet *sim.Machine) {
 		r.deadAfter = time.Hour
 		for _, m := range r.Machines {
@@ -120,6 +124,7 @@ func TestACopyThatItsHolderNeverConfirmedIsShort(t *testing.T) {
 }
 
 func TestAStalledDiskIsShownUntilItWorks(t *testing.T) {
+	t.Parallel()
 	run := func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			victim := r.Any()

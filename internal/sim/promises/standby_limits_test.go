@@ -36,6 +36,7 @@ func following(t *testing.T, nodes int, source func(*storeHistory, *rig), main f
 
 // Of nine nodes, the control group is left.
 func TestAStandbyRegainsWhatAnOverrideLost(t *testing.T) {
+	t.Parallel()
 	for _, nodes := range []int{3, 9} {
 		following(t, nodes, (*storeHistory).addTwice, func(s *secondSite) {
 			read := s.readAcrossAnOverride
@@ -67,6 +68,7 @@ func (s *secondSite) readAcrossAnOverride() error {
 }
 
 func TestAnHeirThatMissedThePromotionCanBePromoted(t *testing.T) {
+	t.Parallel()
 	following(t, 3, (*storeHistory).addTwice, func(s *secondSite) {
 		s.promoting = true
 		s.leaveAnHeirThatMissed(func() {
@@ -127,6 +129,7 @@ func (h *storeHistory) addTwice(r *rig) {
 }
 
 func TestNoPromotionSpoilsAWholeBackupBeforeItHasTriedToKeepIt(t *testing.T) {
+	t.Parallel()
 	following(t, 3, (*storeHistory).addAndTakeBack, func(s *secondSite) {
 		s.playBack()
 		s.Sleep(30 * time.Second)
@@ -141,6 +144,7 @@ func TestNoPromotionSpoilsAWholeBackupBeforeItHasTriedToKeepIt(t *testing.T) {
 }
 
 func TestAStandbySettlesOnlyOnceRevokedTokensWorkNowhere(t *testing.T) {
+	t.Parallel()
 	following(t, 3, (*storeHistory).addTwice, func(s *secondSite) {
 		s.awaitNewest()
 		began := s.World.Now()

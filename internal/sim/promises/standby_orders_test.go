@@ -29,6 +29,7 @@ func (r *rig) holdReads(holds func(key string) bool) (release func()) {
 }
 
 func TestAnOrderThatAPromotionHasOvertakenIsRefused(t *testing.T) {
+	t.Parallel()
 	for _, overwrite := range []bool{false, true} {
 		following(t, 1, (*storeHistory).addTwice, func(s *secondSite) {
 			s.awaitNewest()
@@ -51,6 +52,7 @@ func TestAnOrderThatAPromotionHasOvertakenIsRefused(t *testing.T) {
 }
 
 func TestAnOrderThatIsCutOffLeavesNoStandbyThatTakesWrites(t *testing.T) {
+	t.Parallel()
 	atASecondSite(t, func(s *secondSite) {
 		s.putStore(s.past[0].files)
 		s.holdReads(func(key string) bool { return strings.HasSuffix(key, ".slice") })
@@ -68,6 +70,7 @@ func TestAnOrderThatIsCutOffLeavesNoStandbyThatTakesWrites(t *testing.T) {
 }
 
 func TestAPromotionHasItsBackupsIDsOfDeletesOrSaysSo(t *testing.T) {
+	t.Parallel()
 	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
 	corrected := func(h *storeHistory, r *rig) {
 		r.Must(r.writePoint(device(0), 1))
@@ -101,6 +104,7 @@ func TestAPromotionHasItsBackupsIDsOfDeletesOrSaysSo(t *testing.T) {
 
 // The restore waits with its epoch open, or before it has opened that.
 func TestARestoreThatWasRunningWritesNothingIntoAStandby(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{".image", ".json"} {
 		atASecondSite(t, func(s *secondSite) {
 			s.putStore(s.past[2].files)
@@ -120,6 +124,7 @@ func TestARestoreThatWasRunningWritesNothingIntoAStandby(t *testing.T) {
 }
 
 func TestADeleteThatWasRunningStopsAtAStandbysFence(t *testing.T) {
+	t.Parallel()
 	atASecondSite(t, func(s *secondSite) {
 		for d := range 100 {
 			s.Must(s.writePoint(device(d), 1))
@@ -146,6 +151,7 @@ func TestADeleteThatWasRunningStopsAtAStandbysFence(t *testing.T) {
 
 // The second source's backup is the earlier by 20 s, in which its rule would expire points.
 func TestAStandbyGoesByTheTimeOfItsNewSource(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		var past storeHistory
 		for i, age := range []time.Duration{20 * time.Second, 0} {
@@ -181,6 +187,7 @@ func TestAStandbyGoesByTheTimeOfItsNewSource(t *testing.T) {
 }
 
 func TestAStandbyKeepsNoIDsOfDeletesFromABackupThatItPassedOver(t *testing.T) {
+	t.Parallel()
 	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
 	besideAStore(t, 2, 0, func(h *storeHistory, r *rig) {
 		h.addOne(r)
@@ -200,6 +207,7 @@ func TestAStandbyKeepsNoIDsOfDeletesFromABackupThatItPassedOver(t *testing.T) {
 }
 
 func TestAPromotionAsIsHasTheIDsOfTheBackupThatItKeepsAPartOf(t *testing.T) {
+	t.Parallel()
 	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
 	besideAStore(t, 2, 0, func(h *storeHistory, r *rig) {
 		_, err := r.deleteVia(r.Any(), wrong)
@@ -221,6 +229,7 @@ func TestAPromotionAsIsHasTheIDsOfTheBackupThatItKeepsAPartOf(t *testing.T) {
 }
 
 func TestAPromotionAsIsRefusesADeleteThatItsOwnPointsNeverMet(t *testing.T) {
+	t.Parallel()
 	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
 	besideAStore(t, 2, 0, func(h *storeHistory, r *rig) {
 		_, err := r.deleteVia(r.Any(), wrong)
@@ -245,6 +254,7 @@ func TestAPromotionAsIsRefusesADeleteThatItsOwnPointsNeverMet(t *testing.T) {
 }
 
 func TestAPromotionNamesTheBackupOfASourceThatWasPutBack(t *testing.T) {
+	t.Parallel()
 	following(t, 1, (*storeHistory).addTwice, func(s *secondSite) {
 		files, name := s.past[1].files, s.past.ownObject(1, ".json")
 		b, err := archive.DecodeBackup(files[name])
@@ -261,6 +271,7 @@ func TestAPromotionNamesTheBackupOfASourceThatWasPutBack(t *testing.T) {
 }
 
 func TestReadsThatHangHoldNoPromotionUpForLong(t *testing.T) {
+	t.Parallel()
 	for kind, limit := range map[string]time.Duration{"": 100 * time.Second, ".slice": 130 * time.Second} {
 		atASecondSite(t, func(s *secondSite) {
 			s.holdReads(func(key string) bool { return s.stored > 0 && strings.HasSuffix(key, kind) })
@@ -278,6 +289,7 @@ func TestReadsThatHangHoldNoPromotionUpForLong(t *testing.T) {
 }
 
 func TestAStandbyThatIsSentBackForgetsLaterDeletes(t *testing.T) {
+	t.Parallel()
 	wrong := chart.Deletion{Selectors: []string{"power"}, ID: "wrong"}
 	following(t, 1, func(h *storeHistory, r *rig) {
 		h.addOne(r)
@@ -300,6 +312,7 @@ func TestAStandbyThatIsSentBackForgetsLaterDeletes(t *testing.T) {
 }
 
 func TestAClusterThatIsOverwrittenForgetsItsOwnDeletes(t *testing.T) {
+	t.Parallel()
 	own := chart.Deletion{Selectors: []string{"power"}, ID: "own"}
 	following(t, 1, func(h *storeHistory, r *rig) { h.addOne(r) }, func(s *secondSite) {
 		s.playBack()

@@ -18,6 +18,7 @@ import (
 )
 
 func TestAFirstOrderThatAPromotionHasOvertakenIsRefused(t *testing.T) {
+	t.Parallel()
 	atASecondSite(t, func(s *secondSite) {
 		s.putStore(s.past[0].files)
 		order, repeated := admin.StandbyChange{From: backupPlace.URL, Overwrite: true}, false
@@ -62,6 +63,7 @@ func followingOneOfTwo(t *testing.T, main func(*secondSite)) {
 }
 
 func TestAPromotionNamesTheBackupsOfASourcesSuccessor(t *testing.T) {
+	t.Parallel()
 	followingOneOfTwo(t, func(s *secondSite) {
 		if last := s.promote(); !strings.Contains(last.LeftBehind, "taken its place") {
 			s.World.Failf("the promotion ends with %+v", last)
@@ -70,6 +72,7 @@ func TestAPromotionNamesTheBackupsOfASourcesSuccessor(t *testing.T) {
 }
 
 func TestARoundTowardsAnotherClusterCanBeCalledOff(t *testing.T) {
+	t.Parallel()
 	for _, held := range []time.Duration{0, 2 * time.Second} {
 		followingOneOfTwo(t, func(s *secondSite) {
 			release := s.holdReads(func(key string) bool { return strings.HasSuffix(key, ".slice") })
@@ -93,7 +96,8 @@ func TestARoundTowardsAnotherClusterCanBeCalledOff(t *testing.T) {
 
 // A node of 0.6.0 can clear no field of a topology that has one it does not know.
 func TestUntilTheUpgradeIsCompleteAStandbyLeavesNoNewFieldInTheTopology(t *testing.T) {
-	besideAStore(t, 2, cluster.Release6, (*storeHistory).addOne, func(s *secondSite) {
+	t.Parallel()
+	besideAStore(t, 2, cluster.Version5, (*storeHistory).addOne, func(s *secondSite) {
 		requireNone := func() {
 			if data := string(s.topology().Encode()); strings.Contains(data, "Reached") || strings.Contains(data, "LeftBehind") {
 				s.World.Failf("the topology is %q", data)
@@ -116,7 +120,7 @@ func TestUntilTheUpgradeIsCompleteAStandbyLeavesNoNewFieldInTheTopology(t *testi
 // takeAllBack has release 0.6.0 do the first round of a standby, which only upgraded nodes let begin.
 func (s *secondSite) takeAllBack() {
 	for _, m := range s.Machines {
-		s.restartAs(m, cluster.Release6)
+		s.restartAs(m, cluster.Version5)
 	}
 	s.Await(recoveryLimit, s.ready)
 	s.Await(recoveryLimit, func() error {
@@ -128,6 +132,7 @@ func (s *secondSite) takeAllBack() {
 }
 
 func TestAPromotionThatAnOverrideMeetsKeepsAWholeBackupOrSaysSo(t *testing.T) {
+	t.Parallel()
 	for _, stage := range []cluster.StandbyStage{cluster.CatchingUp, cluster.Retreating, cluster.Releasing} {
 		following(t, 3, (*storeHistory).addTwice, func(s *secondSite) {
 			s.leaveAnHeirThatMissed(func() {
@@ -168,7 +173,8 @@ func (s *secondSite) holdPromotionAt(stage cluster.StandbyStage, idle ...*sim.Ma
 }
 
 func TestALateStandInEndsNoRestoreThatFollowsThePromotion(t *testing.T) {
-	besideAStore(t, 2, cluster.Release6, (*storeHistory).addOne, func(s *secondSite) {
+	t.Parallel()
+	besideAStore(t, 2, cluster.Version5, (*storeHistory).addOne, func(s *secondSite) {
 		s.upgradeAllUnderHold()
 		s.Must(s.followVia(s.Any()))
 		s.awaitNewest()

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAnHeirThatMissedThePromotionRevivesNoRule(t *testing.T) {
+	t.Parallel()
 	withARule := func(h *storeHistory, r *rig) {
 		r.enforce([]cluster.RetentionRule{{Selector: "power", KeepNanos: int64(time.Hour)}})
 		h.addTwice(r)
@@ -36,6 +37,7 @@ func TestAnHeirThatMissedThePromotionRevivesNoRule(t *testing.T) {
 }
 
 func TestTheSuspendedRulesOfAPromotedStandbyGiveWayToABackups(t *testing.T) {
+	t.Parallel()
 	long, short := []cluster.RetentionRule{{Selector: "power", KeepNanos: int64(9 * time.Hour)}}, []cluster.RetentionRule{{Selector: "power", KeepNanos: int64(time.Hour)}}
 	suspendInTurn := func(h *storeHistory, r *rig) {
 		for _, rules := range [][]cluster.RetentionRule{long, short} {

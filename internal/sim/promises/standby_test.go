@@ -30,6 +30,7 @@ import (
 // Its store is played back to a standby under faults, whose every answer must be all of one backup, and none earlier
 // than the last. The standby is promoted at some moment, often in a round and with the store gone.
 func TestAStandbyShowsOneWholeBackup(t *testing.T) {
+	t.Parallel()
 	const quick = 12
 	for name, mode := range map[string]uint64{"steady": 0, "splits": growing, "transfers": shuffling, "offloading": offloading} {
 		t.Run(name, func(t *testing.T) {
@@ -45,10 +46,14 @@ func TestAStandbyShowsOneWholeBackup(t *testing.T) {
 
 // In seed 44 a node was asked about a group that it had not yet heard of.
 func TestAStandbyOutlastsTheSeedsThatOnceFailed(t *testing.T) {
+	t.Parallel()
 	sim.Replay(t, followUnderFaults, 44|growing)
 }
 
-func TestStandbySeedsRepeat(t *testing.T) { sim.Repeats(t, 1, followUnderFaults) }
+func TestStandbySeedsRepeat(t *testing.T) {
+	t.Parallel()
+	sim.Repeats(t, 1, followUnderFaults)
+}
 
 func followUnderFaults(seed uint64) sim.Result {
 	var past storeHistory
@@ -409,6 +414,7 @@ func (s *secondSite) finish() {
 // The second backup lacks a file, so its round stays unfinished for longer than any snapshot lives, and than a point is
 // kept. The third has the very files of the first.
 func TestAStandbyOutlastsARoundThatCannotEnd(t *testing.T) {
+	t.Parallel()
 	following(t, 3, (*storeHistory).addAndTakeBack, func(s *secondSite) {
 		s.playBack()
 		s.Sleep(3 * time.Minute)
@@ -453,6 +459,7 @@ func (h *storeHistory) addAndTakeBack(r *rig) {
 
 // The source expires points once a minute, and its standby by each backup's time. The rule goes before the source's next turn.
 func TestAStandbyReadsABucketsRuleAsItsSourceDoes(t *testing.T) {
+	t.Parallel()
 	following(t, 3, (*storeHistory).keepABucketForAWhile, func(s *secondSite) {
 		for range 2 {
 			s.playBack()

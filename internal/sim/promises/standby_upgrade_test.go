@@ -39,7 +39,8 @@ func (r *rig) upgradeAllUnderHold() {
 }
 
 func TestNoClusterBeginsToFollowWhileANodeWouldEndNoLockout(t *testing.T) {
-	besideAStore(t, 2, cluster.Release6, (*storeHistory).addOne, func(s *secondSite) {
+	t.Parallel()
+	besideAStore(t, 2, cluster.Version5, (*storeHistory).addOne, func(s *secondSite) {
 		s.upgradeUnderHold(s.Machines[:2])
 		before := s.topology()
 		s.every(100*time.Microsecond, func() {
@@ -57,13 +58,19 @@ func TestNoClusterBeginsToFollowWhileANodeWouldEndNoLockout(t *testing.T) {
 	})
 }
 
-func TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot(t *testing.T) { standInForLeader(t, 0) }
+func TestAnyUpgradedNodeEndsAPromotionThatItsLeaderCannot(t *testing.T) {
+	t.Parallel()
+	standInForLeader(t, 0)
+}
 
-func TestAStandInEndsAPromotionHoweverSlowly(t *testing.T) { standInForLeader(t, 80*time.Millisecond) }
+func TestAStandInEndsAPromotionHoweverSlowly(t *testing.T) {
+	t.Parallel()
+	standInForLeader(t, 80*time.Millisecond)
+}
 
 // standInForLeader has each message take some time longer.
 func standInForLeader(t *testing.T, longer time.Duration) {
-	besideAStore(t, 2, cluster.Release6, (*storeHistory).addOne, func(s *secondSite) {
+	besideAStore(t, 2, cluster.Version5, (*storeHistory).addOne, func(s *secondSite) {
 		s.upgradeAllUnderHold()
 		s.Must(s.followVia(s.Any()))
 		s.awaitNewest()
@@ -92,7 +99,8 @@ func standInForLeader(t *testing.T, longer time.Duration) {
 }
 
 func TestAStandbysLateCopyOfATokenIsRefusedAfterItsPromotion(t *testing.T) {
-	for _, release := range []cluster.Version{cluster.Release6, 0} {
+	t.Parallel()
+	for _, release := range []cluster.Version{cluster.Version5, 0} {
 		besideAStore(t, 2, release, (*storeHistory).addOne, func(s *secondSite) {
 			if release != 0 {
 				s.upgradeAllUnderHold()
@@ -122,13 +130,14 @@ func TestAStandbysLateCopyOfATokenIsRefusedAfterItsPromotion(t *testing.T) {
 
 // Release 0.6.0 ends no promotion beside a field that it does not know, and all nodes may still go back to it.
 func TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testing.T) {
+	t.Parallel()
 	var past storeHistory
 	for seed := range uint64(2) {
 		if made := simulateShape(seed, oneNodeOfTwoGroups, past.addOne); made.Err != nil {
 			t.Fatal(made.Err)
 		}
 	}
-	result := simulateShape(2, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Release6} }, func(r *rig) {
+	result := simulateShape(2, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Version5} }, func(r *rig) {
 		s := &secondSite{rig: r, past: past}
 		s.upgradeAllUnderHold()
 		s.putStore(past[0].files)
@@ -163,12 +172,13 @@ func TestANewSourceDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testin
 }
 
 func TestAPromotionDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testing.T) {
+	t.Parallel()
 	var (
 		past   storeHistory
 		broken error
 	)
 	made := simulateShape(0, oneNodeOfTwoGroups, past.addOne)
-	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Release6} }, func(r *rig) {
+	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Version5} }, func(r *rig) {
 		s := &secondSite{rig: r, past: past}
 		s.upgradeAllUnderHold()
 		s.putStore(past[0].files)
@@ -187,6 +197,7 @@ func TestAPromotionDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks(t *testin
 }
 
 func TestAStandbyThatAnOldNodeGaveAnotherSourceCanBeMended(t *testing.T) {
+	t.Parallel()
 	var (
 		past   storeHistory
 		broken error
@@ -200,7 +211,7 @@ func TestAStandbyThatAnOldNodeGaveAnotherSourceCanBeMended(t *testing.T) {
 	if older.made.ID > newer.made.ID {
 		older, newer = newer, older
 	}
-	result := simulateShape(2, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Release6} }, func(r *rig) {
+	result := simulateShape(2, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Version5} }, func(r *rig) {
 		s := &secondSite{rig: r, past: past}
 		awaitShown := func(id string) {
 			s.Await(recoveryLimit, func() error {

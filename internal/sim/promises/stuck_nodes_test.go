@@ -45,6 +45,7 @@ func (r *rig) other(than ...*sim.Machine) *sim.Machine {
 
 // A leader that applies nothing can still vote, so its group gets round it even while another node is down.
 func TestAWedgedLeaderIsReplacedAndShown(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 12, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3, 4, 6}, func(r *rig) {
 			w, victim := r.World, r.Any()
@@ -84,6 +85,7 @@ func TestAWedgedLeaderIsReplacedAndShown(t *testing.T) {
 
 // The leader has logged a voter's removal, but never applies it. That voter does, and can lead no more.
 func TestALeaderThatWedgesInAMoveIsReplaced(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulate(seed&^growing, []int{3}, func(r *rig) {
 			var victim *sim.Machine
@@ -120,6 +122,7 @@ func TestALeaderThatWedgesInAMoveIsReplaced(t *testing.T) {
 
 // Its heartbeats still arrive, as behind a new rule of a firewall.
 func TestAMemberThatCanNoLongerBeCalledIsGivenUp(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			member := r.join()

@@ -23,6 +23,7 @@ import (
 )
 
 func TestTextUnderFaults(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name    string
 		bits    uint64
@@ -44,6 +45,7 @@ func TestTextUnderFaults(t *testing.T) {
 
 // In this seed a peer on trial is dropped, is watched again, and stays silent.
 func TestTextOutlastsAPeerThatReturnsDuringItsTrial(t *testing.T) {
+	t.Parallel()
 	if result := simulate(71, []int{1, 3, 4, 5}, func(r *rig) { r.tormentText(false) }); result.Err != nil {
 		t.Error(result.Err)
 	}
@@ -246,6 +248,7 @@ func (l *logbook) check(want reference.Text, token string, start, end int64) (st
 }
 
 func TestTwoStringsOfOneCodeMoveWithTheirDevice(t *testing.T) {
+	t.Parallel()
 	placed(t, 3, threeGroups, func(r *rig) {
 		name, want := series.Series{Name: "mode", Device: series.NewDevice(map[string]string{"turbine": "twins"})}, new(exportedText)
 		for i := range int64(9) {

@@ -14,6 +14,7 @@ import (
 // TestTiers holds charts that sieves serve to the raw points of their snapshots. Faults strike while the tiers are
 // being built, and late points, deletes and expiry have them built again.
 func TestTiers(t *testing.T) {
+	t.Parallel()
 	const quick = 16
 	totals := sim.Seeds(t, quick, tiersUnderFaults)
 	for _, name := range []string{"tiers", "sieves", "deletes"} {

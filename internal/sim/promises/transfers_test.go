@@ -116,6 +116,7 @@ var roundSteps = []struct {
 func always() bool { return true }
 
 func TestACrashAtEachStepOfATransferLosesNothing(t *testing.T) {
+	t.Parallel()
 	crashes := map[string]func(*rig, *sim.Machine){
 		"crash":     func(r *rig, m *sim.Machine) { m.Kill(); m.Disk.LosePower() },
 		"power cut": (*rig).cutPower,
@@ -144,6 +145,7 @@ func TestACrashAtEachStepOfATransferLosesNothing(t *testing.T) {
 }
 
 func TestAnOverrideAtEachStepOfATransferLosesNoDevice(t *testing.T) {
+	t.Parallel()
 	for _, step := range roundSteps {
 		t.Run(step.name, func(t *testing.T) {
 			placed(t, 2, threeGroups, func(r *rig) {
@@ -163,6 +165,7 @@ func TestAnOverrideAtEachStepOfATransferLosesNoDevice(t *testing.T) {
 
 // The taker's only surviving replica has a disk from before the transfer, and the giver has erased the devices.
 func TestAnOldHeirOfATakerKeepsTheHistoryOfItsDevices(t *testing.T) {
+	t.Parallel()
 	placed(t, 2, shape{nodes: 6, groups: 2, placeBy: "turbine"}, func(r *rig) {
 		r.moveAllTo(0)
 		r.writeFor(time.Second)
@@ -194,6 +197,7 @@ func otherSeries(devices int) (names []series.Series) {
 }
 
 func TestTurningOnALabelFailsNoRequest(t *testing.T) {
+	t.Parallel()
 	placed(t, 1, shape{nodes: 12, domains: 3, groups: 8}, func(r *rig) {
 		names := otherSeries(64)
 		for age := range 3 {
@@ -244,6 +248,7 @@ func (r *rig) inCells() error {
 }
 
 func TestCellsFollowAClusterThatGrowsAndShrinks(t *testing.T) {
+	t.Parallel()
 	placed(t, 1, shape{nodes: 11, groups: 16, placeBy: "turbine"}, func(r *rig) {
 		r.every(300*time.Millisecond, r.writeSome)
 		r.every(2*time.Second, r.readSome)
@@ -262,6 +267,7 @@ func TestCellsFollowAClusterThatGrowsAndShrinks(t *testing.T) {
 }
 
 func TestALargeFarmIsDividedAmongGroups(t *testing.T) {
+	t.Parallel()
 	placed(t, 2, shape{nodes: 3, groups: 6, placeBy: "site"}, func(r *rig) {
 		var names []series.Series
 		for i := range 60 {
@@ -286,6 +292,7 @@ func TestALargeFarmIsDividedAmongGroups(t *testing.T) {
 }
 
 func TestAPinnedSnapshotOutlastsTransfers(t *testing.T) {
+	t.Parallel()
 	placed(t, 4, threeGroups, func(r *rig) {
 		r.writeFor(2 * time.Second)
 		r.sendAllTo(0)
@@ -314,6 +321,7 @@ func TestAPinnedSnapshotOutlastsTransfers(t *testing.T) {
 }
 
 func TestAPartThatIsSentAgainGetsItsReceiptAfterATransfer(t *testing.T) {
+	t.Parallel()
 	sendAgainAfterTransfer(t, 0)
 	sendAgainAfterTransfer(t, 20*time.Second)
 }
@@ -350,6 +358,7 @@ func sendAgainAfterTransfer(t *testing.T, leastLife time.Duration) {
 
 // A delete has done one group when its sender dies. Whichever way the devices then move, its repeat visits just the others.
 func TestAnInterruptedDeleteVisitsEachDeviceOnceAcrossTransfers(t *testing.T) {
+	t.Parallel()
 	for _, path := range [][]cluster.GroupID{{0}, {1}, {0, 2}, {1, 2, 0}} {
 		placed(t, 1, threeGroups, func(r *rig) {
 			names, homes := otherSeries(24), r.topology().Homes()
@@ -384,6 +393,7 @@ func TestAnInterruptedDeleteVisitsEachDeviceOnceAcrossTransfers(t *testing.T) {
 }
 
 func TestADryRunCountsEachPointOnceDuringTransfers(t *testing.T) {
+	t.Parallel()
 	placed(t, 2, threeGroups, func(r *rig) {
 		r.Must(r.writeAll(r.Any(), otherSeries(24), 1))
 		for range 3 {
@@ -402,6 +412,7 @@ func TestADryRunCountsEachPointOnceDuringTransfers(t *testing.T) {
 
 // The float that changed a series' type is deleted while the copies are made, so no point tells the taker of it.
 func TestATransferKeepsTheTypesOfSeries(t *testing.T) {
+	t.Parallel()
 	placed(t, 1, threeGroups, func(r *rig) {
 		r.moveAllTo(0)
 		r.requireType("whole", 1, series.Integer)
@@ -418,9 +429,15 @@ func TestATransferKeepsTheTypesOfSeries(t *testing.T) {
 	})
 }
 
-func TestARestoreTakesOverTheBackupsMapAndItsFiles(t *testing.T) { restorePlaced(t, false) }
+func TestARestoreTakesOverTheBackupsMapAndItsFiles(t *testing.T) {
+	t.Parallel()
+	restorePlaced(t, false)
+}
 
-func TestARestoreWhoseMapIsCalledOffWritesEveryPointAnew(t *testing.T) { restorePlaced(t, true) }
+func TestARestoreWhoseMapIsCalledOffWritesEveryPointAnew(t *testing.T) {
+	t.Parallel()
+	restorePlaced(t, true)
+}
 
 func restorePlaced(t *testing.T, callOff bool) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
@@ -476,6 +493,7 @@ func restorePlaced(t *testing.T, callOff bool) {
 
 // The survivor's replicas have acted on the end of a round. Its topology is made to lack that, as if it had lagged.
 func TestATransferWhoseEndAnOverrideLostIsFinished(t *testing.T) {
+	t.Parallel()
 	placed(t, 1, threeGroups, func(r *rig) {
 		one := otherSeries(1) // so that no later round divides the devices
 		r.Must(r.writeAll(r.Any(), one, 1))
@@ -502,6 +520,7 @@ func TestATransferWhoseEndAnOverrideLostIsFinished(t *testing.T) {
 
 // One farm's series fit in the cluster, and not in the one group that they all come to at first.
 func TestTheFullIndexOfACellRefusesNoSeriesForGood(t *testing.T) {
+	t.Parallel()
 	placed(t, 1, shape{nodes: 1, groups: 64, placeBy: "site"}, func(r *rig) {
 		const devices, fields = 120, 50
 		for d := range devices {

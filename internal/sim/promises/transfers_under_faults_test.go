@@ -24,6 +24,7 @@ var roundMoments = []string{"home.Settle", "home.Retention", "home.Take", "home.
 
 // The other tests' clients, faults and checks, while devices change their groups. In every other run groups split too.
 func TestTransfersUnderFaults(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name  string
 		quick int
@@ -48,6 +49,7 @@ func TestTransfersUnderFaults(t *testing.T) {
 }
 
 func TestTransfersRepeat(t *testing.T) {
+	t.Parallel()
 	sim.Repeats(t, 2, func(seed uint64) sim.Result { return tormentDeletes(seed | shuffling) })
 }
 
@@ -89,6 +91,7 @@ const offloading = 1 << 35
 
 // The other tests' clients, faults and checks, while both slices and devices move. In every other run groups split too.
 func TestTransfersOfOffloadedPointsUnderFaults(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name string
 		run  func(uint64) sim.Result

@@ -33,8 +33,9 @@ func (r *rig) requireType(name string, t int64, want series.Type) {
 }
 
 func TestNoTypeIsLoggedUntilEveryNodeKnowsTypes(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Release5} }, func(r *rig) {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Version4} }, func(r *rig) {
 			r.roll(r.Machines[:2], cluster.NewestVersion)
 			r.requireType("before", 1, series.Float)
 			r.roll(r.Machines[2:], cluster.NewestVersion)

@@ -40,6 +40,7 @@ func (r *rig) spareHolders() (holders []cluster.NodeID) {
 }
 
 func TestErrorsNameEveryRangeOfThreeNodesThatAreDown(t *testing.T) {
+	t.Parallel()
 	const devices, windows, points = 6, 48, 2400
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 9, groups: 1, windows: windows, filePoints: points} }, func(r *rig) {
@@ -109,12 +110,14 @@ func TestErrorsNameEveryRangeOfThreeNodesThatAreDown(t *testing.T) {
 // All copies of a series' first two slices are ruined, on different nodes. A chart that stops at the first must not pass
 // the second for sound, however long a read takes. Once anything has read the second, that is unreachable too.
 func TestAnErrorNamesWhatNothingHasRead(t *testing.T) {
+	t.Parallel()
 	for _, latency := range []time.Duration{0, 3 * time.Second} {
 		_ = namesUnreadDamage(t, latency)
 	}
 }
 
 func TestAnErrorCallsUnreadDamageUnreachable(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, "k38_unread_damage_not_named", namesUnreadDamage(t, 0), "the first error lists the second slice only as unchecked")
 }
 
@@ -193,6 +196,7 @@ func namesUnreadDamage(t *testing.T, latency time.Duration) (broken error) {
 
 // One control voter is dead. Two others were down too, and are back on empty disks, so the group waits for the first.
 func TestAnErrorNamesOnlyTheNodesThatAreStillDown(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{6}, func(r *rig) {
 			voters := r.topology().Control.Replicas

@@ -30,6 +30,7 @@ func setAside(m *sim.Machine) bool {
 }
 
 func TestFirstNodeKeepsAnUnreadableLogBesideADeadJoiner(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			r.writeFor(time.Second)
@@ -49,6 +50,7 @@ func TestFirstNodeKeepsAnUnreadableLogBesideADeadJoiner(t *testing.T) {
 }
 
 func TestFirstNodeGivesUpAnUnreadableLogOnceItsPeersAnswer(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			r.outgrow()
@@ -72,6 +74,7 @@ func TestFirstNodeGivesUpAnUnreadableLogOnceItsPeersAnswer(t *testing.T) {
 
 // A copy that was sound during one removal may have rotted by the next. The first is taken back through another node.
 func TestRemovalThatWasTakenBackVouchesForNoCopy(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			leaver, asked, other := r.Machines[0], r.Machines[1], r.Machines[2]
@@ -102,6 +105,7 @@ func TestRemovalThatWasTakenBackVouchesForNoCopy(t *testing.T) {
 
 // The log has lost all since before the cluster grew, and so names checkpoints that have been replaced.
 func TestFirstNodeIsRebuiltFromALogThatEndsWhenItWasAlone(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{1}, func(r *rig) {
 			first, old := r.Machines[0], r.outgrow()

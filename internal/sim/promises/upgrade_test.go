@@ -43,6 +43,7 @@ func (r *rig) requireVersion(want cluster.Version) {
 }
 
 func TestVersionRisesOnlyWhenAllAreReadyForIt(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3, 5}, func(r *rig) {
 			r.every(time.Second, r.writeSome)
@@ -78,6 +79,7 @@ func TestVersionRisesOnlyWhenAllAreReadyForIt(t *testing.T) {
 
 // A node goes back just as the version rises, and cannot hear of that.
 func TestNodeThatGoesBackTooLateAppliesNothing(t *testing.T) {
+	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			r.hold(true)

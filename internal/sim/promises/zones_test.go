@@ -77,6 +77,7 @@ var zoneLosses = map[string]func(r *rig, inside, outside []*sim.Machine) (end fu
 
 // Every request through the other zones must succeed within a second of virtual time, also while they rebuild and seal.
 func TestLosingAZoneFailsNoRequest(t *testing.T) {
+	t.Parallel()
 	for name, lose := range zoneLosses {
 		t.Run(name, func(t *testing.T) {
 			sim.Seeds(t, 4, func(seed uint64) sim.Result {
@@ -137,6 +138,7 @@ func (r *rig) spread() error {
 
 // The zone is away until its copies are rebuilt in the others. Neither any of its nodes nor the status may speak too soon.
 func TestAReturningZoneIsReadyOnlyOnceAllIsSpread(t *testing.T) {
+	t.Parallel()
 	for name, lose := range zoneLosses {
 		t.Run(name, func(t *testing.T) {
 			sim.Seeds(t, 4, func(seed uint64) sim.Result {

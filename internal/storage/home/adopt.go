@@ -115,7 +115,7 @@ func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Wri
 	if err != nil {
 		return false, err
 	}
-	if !s.Control.Topology().Has(cluster.Release6) {
+	if !s.Control.Topology().Has(cluster.Version5) {
 		integers = nil
 	}
 	began := r.state.Stats().Applied

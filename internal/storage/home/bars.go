@@ -40,7 +40,7 @@ func (s *Service) moment() state.Moment {
 
 // formerStatement returns what a bar tells replicas of release 0.6.0, or nil.
 func (s *Service) formerStatement(around *leaders.DeleteRequest) (former []byte) {
-	if s.Control.Topology().InUse() == cluster.Release6 && around.Msgsize() <= formerStatementBytes {
+	if s.Control.Topology().InUse() == cluster.Version5 && around.Msgsize() <= formerStatementBytes {
 		former, _ = around.MarshalMsg(nil) // no field can fail to encode
 	}
 	return former
@@ -59,7 +59,7 @@ func (r *replica) inheritBars(ctx context.Context, barred []state.Barred) (err e
 // shareBars puts the record into checkpoints, once all nodes can read it there, and while nothing is being added to it.
 func (r *replica) shareBars(ctx context.Context) error {
 	stats := r.state.Stats()
-	if stats.SharesBars || !r.svc.Control.Topology().Has(cluster.Release61) {
+	if stats.SharesBars || !r.svc.Control.Topology().Has(cluster.Version6) {
 		return nil
 	}
 	calls, err := r.underWay()
@@ -71,7 +71,7 @@ func (r *replica) shareBars(ctx context.Context) error {
 
 func (r *replica) agesDue() bool {
 	stats := r.state.Stats()
-	return stats.LastBar != 0 && r.svc.Control.Topology().Has(cluster.Release61) && (!stats.SharesBars || len(r.state.AgesToLog()) > 0)
+	return stats.LastBar != 0 && r.svc.Control.Topology().Has(cluster.Version6) && (!stats.SharesBars || len(r.state.AgesToLog()) > 0)
 }
 
 func (r *replica) logAges(ctx context.Context) error {

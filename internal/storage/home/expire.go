@@ -70,8 +70,8 @@ func (r *replica) expire(ctx context.Context) error {
 	if at == 0 {
 		at = r.expiryTime(now, logged)
 	}
-	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged), Noted: topology.Has(cluster.Release61)}
-	if !topology.Has(cluster.Release6) && slices.ContainsFunc(entry.Rules, func(r state.Rule) bool { return r.ClosedNanos > 0 }) {
+	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged), Noted: topology.Has(cluster.Version6)}
+	if !topology.Has(cluster.Version5) && slices.ContainsFunc(entry.Rules, func(r state.Rule) bool { return r.ClosedNanos > 0 }) {
 		return cluster.Errorf(cluster.Unavailable, "the clocks have gone back, so the cut-offs stand still until the upgrade is complete")
 	}
 	r.expirer.logged = nil // the entry may take effect although a step below fails

@@ -39,7 +39,7 @@ type copier struct {
 }
 
 // copiesState reports whether any node could outlive the group's replicas.
-func copiesState(l *placement.Layout) bool { return l.Has(cluster.Release6) && l.DurableCopies() > 1 }
+func copiesState(l *placement.Layout) bool { return l.Has(cluster.Version5) && l.DurableCopies() > 1 }
 
 // keepsForHeir reports whether a node is to keep the group's dead files, which an heir might still count on.
 // A disk that is short of space keeps nothing.
@@ -48,7 +48,7 @@ func (r *replica) keepsForHeir(holder cluster.NodeID) bool {
 	switch {
 	case r.svc.isShort(holder):
 		return false
-	case !l.Has(cluster.Release6):
+	case !l.Has(cluster.Version5):
 		return r.hasLaggard(l, holder)
 	case !copiesState(l):
 		return false
@@ -148,7 +148,7 @@ func (s *Service) serveCopies(_ context.Context, req *repair.Group) (*copiesRepl
 // Inherit completes the succession of this node's replica of a group, with the latest copy of its state that any node has.
 // It fails if the replica lacks acknowledged entries, and a node that may have them in a copy does not answer.
 func (s *Service) Inherit(ctx context.Context, t *cluster.Topology, group cluster.GroupID, heir *consensus.Succession) error {
-	if !t.Has(cluster.Release6) {
+	if !t.Has(cluster.Version5) {
 		return nil
 	}
 	refs, silent := s.findCopies(ctx, t, group, heir.Lost)

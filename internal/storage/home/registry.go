@@ -25,7 +25,7 @@ func (s *Service) servePut(ctx context.Context, put *registry.Put) (*registry.Ou
 		return nil, err
 	}
 	entry := &state.Put{Put: *put}
-	if put.Mirrors != nil && !s.Control.Topology().Has(cluster.Release61) {
+	if put.Mirrors != nil && !s.Control.Topology().Has(cluster.Version6) {
 		if entry.Mirrors = nil; r.state.IsOver(*put.Mirrors) {
 			return &registry.Outcome{Clash: true}, nil
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// From cluster.Release61 on, a step's job outlasts its term, and names its gateway. That keeps the step's list of files,
+// From cluster.Version6 on, a step's job outlasts its term, and names its gateway. That keeps the step's list of files,
 // so a later leader asks it for the steps that it does not know. A job that neither of them knows is closed.
 
 // forsaken is the time of a stray job that is to be closed.

@@ -38,7 +38,7 @@ func (r *replica) shelving() *state.Shelving {
 
 func (r *replica) shelveDue() bool {
 	s, now := &r.shelver, r.svc.Runtime.Now()
-	if !r.svc.Control.Topology().Has(cluster.Release6) {
+	if !r.svc.Control.Topology().Has(cluster.Version5) {
 		return false
 	}
 	s.due = nil

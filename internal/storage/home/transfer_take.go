@@ -260,7 +260,7 @@ func (c *copies) pass(ctx context.Context, req *regroup.TakeRequest) error {
 }
 
 func (c *copies) cutoffs() (all []state.Rule) {
-	if c.svc.Control.Topology().Has(cluster.Release61) {
+	if c.svc.Control.Topology().Has(cluster.Version6) {
 		for i := range c.givers {
 			all = append(all, c.givers[i].cutoffs...)
 		}

@@ -6,7 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
-// A delete from before cluster.Release4 claimed no ID, and only the groups' records of its progress stop a repeat.
+// A delete from before cluster.Version3 claimed no ID, and only the groups' records of its progress stop a repeat.
 // Where those cannot go, a claim takes their place, which has the repeat refused.
 
 // claimBeforeForgetting must precede a delete that can make the group forget the progress of earlier ones.

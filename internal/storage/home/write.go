@@ -153,10 +153,10 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 }
 
 func (r *replica) lookups(part []byte) (*state.Lookups, error) {
-	if !r.state.LogsRows.Load() && r.svc.Control.Topology().Has(cluster.Release6) {
+	if !r.state.LogsRows.Load() && r.svc.Control.Topology().Has(cluster.Version5) {
 		r.state.LogsRows.Store(true)
 	}
-	if !r.state.LogsEmptied.Load() && r.svc.Control.Topology().Has(cluster.Release61) {
+	if !r.state.LogsEmptied.Load() && r.svc.Control.Topology().Has(cluster.Version6) {
 		r.state.LogsEmptied.Store(true)
 	}
 	return r.state.Lookups(part, r.svc.times.files)

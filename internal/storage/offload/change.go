@@ -36,7 +36,7 @@ func (c *Change) check(t *cluster.Topology) error {
 	on, named := t.Offload != nil && t.Offload.To != 0, c.To.URL != ""
 	var why string
 	switch {
-	case !t.Has(cluster.Release6):
+	case !t.Has(cluster.Version5):
 		why = "offloading needs the upgrade to be complete: see `shardline admin upgrade`"
 	case c.Off && (named || c.After != nil):
 		why = "off goes with neither to nor after"

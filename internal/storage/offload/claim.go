@@ -95,7 +95,7 @@ func (s *Service) planClaim(ctx context.Context, at cluster.OffloadStore, takeOv
 				"add --take-over to read them from the copy, and lose any that it lacks. The cause: %v", at.URL, original.URL, err)
 		}
 	}
-	probed := s.Control.Topology().Has(cluster.Release61)
+	probed := s.Control.Topology().Has(cluster.Version6)
 	if probed {
 		err = s.withTrial(ctx, tt, func(key string) error { return s.probeAll(ctx, &probeRequest{Store: at, Trial: key}) })
 	}

@@ -43,7 +43,7 @@ func (s *Service) serveNamed(ctx context.Context, req *namedRequest) (*judgeRepl
 		return nil, err
 	}
 	var reply judgeReply
-	inFull := s.Control.Topology().Has(cluster.Release61)
+	inFull := s.Control.Topology().Has(cluster.Version6)
 	for _, f := range g.State().FilesOf(cluster.SliceFile) {
 		switch {
 		case !f.Ref.Offloaded() || f.Ref.StoreID() != req.Store:

@@ -31,7 +31,7 @@ type probeRequest struct {
 	Store cluster.OffloadStore
 	Entry uint64
 	Token uint64
-	Trial string // a key; since cluster.Release61
+	Trial string // a key; since cluster.Version6
 }
 
 type progressRequest struct {
@@ -61,7 +61,7 @@ type object struct {
 	Checksum uint64
 }
 
-// namedRequest asks for the objects that a group names in a store. Before cluster.Release61, those are only the ones that it has uploaded.
+// namedRequest asks for the objects that a group names in a store. Before cluster.Version6, those are only the ones that it has uploaded.
 type namedRequest struct {
 	Group cluster.GroupID
 	Store uint64
@@ -74,5 +74,5 @@ type judgeRequest struct {
 
 type judgeReply struct {
 	Needed []object
-	Sizes  []int64 // of their slices, for a namedRequest since cluster.Release61
+	Sizes  []int64 // of their slices, for a namedRequest since cluster.Version6
 }

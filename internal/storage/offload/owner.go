@@ -160,7 +160,7 @@ func (s *Service) yield(ctx context.Context, tt *title) error {
 			at.Yielded = at.ID == tt.head.ID || s.hasYielded(t, at)
 			t.Offload = t.Offload.With(at)
 		}
-		if t.Has(cluster.Release61) {
+		if t.Has(cluster.Version6) {
 			t.YieldedAt = uint64(s.here().Site)
 		}
 		return nil
@@ -168,5 +168,5 @@ func (s *Service) yield(ctx context.Context, tt *title) error {
 }
 
 func (s *Service) hasYielded(t *cluster.Topology, at cluster.OffloadStore) bool {
-	return at.Yielded && (t.YieldedAt == uint64(s.here().Site) || !t.Has(cluster.Release61))
+	return at.Yielded && (t.YieldedAt == uint64(s.here().Site) || !t.Has(cluster.Version6))
 }

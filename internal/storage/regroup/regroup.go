@@ -81,7 +81,7 @@ func (r *Regrouper) Run(ctx context.Context) {
 
 // CheckReleases fails while some member's release would move devices without their erasures.
 func CheckReleases(t *cluster.Topology) error {
-	if t.Common() < cluster.Release61 {
+	if t.Common() < cluster.Version6 {
 		return cluster.Errorf(cluster.BadRequest, "devices cannot change their groups until every node runs release 0.6.1 or later: see `shardline admin upgrade`")
 	}
 	return nil

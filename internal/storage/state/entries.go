@@ -64,12 +64,12 @@ type Write struct {
 	By   Writer
 	// Awaited is one more than an index that was committed before the part's gateway gave up, if it has. Zero is unknown.
 	Awaited uint64
-	// Rows says that stretches follow in place of the part. It needs cluster.Release6.
+	// Rows says that stretches follow in place of the part. It needs cluster.Version5.
 	Rows bool
 	// Strings are the long ones of a part that has been shortened.
 	Strings []string
 	// Typed says that the leader has logged any Emptied that was due at Checked. The entry is then stale if another may
-	// have become due. It needs cluster.Release61.
+	// have become due. It needs cluster.Version6.
 	Typed bool
 }
 
@@ -85,7 +85,7 @@ type Begin struct {
 	// Seal says that the job is a seal, which lets the replicas get ready. It has no other effect.
 	Seal bool
 	// Runner, if not zero, is the node that works on the job, which then stays open when the leader changes.
-	// It is the gateway of a replacement's step, from cluster.Release61 on. Release 0.3.0 set it for merges.
+	// It is the gateway of a replacement's step, from cluster.Version6 on. Release 0.3.0 set it for merges.
 	Runner cluster.NodeID
 	// NestedTables lets all files from here on have nested tables in the index.
 	NestedTables bool
@@ -106,7 +106,7 @@ type Bulk struct {
 	Sent    uint64 // as in Write
 	By      Writer
 	Awaited uint64 // as in Write
-	// Integers are the series whose points in Files were written as such, ascending. It needs cluster.Release6.
+	// Integers are the series whose points in Files were written as such, ascending. It needs cluster.Version5.
 	Integers []uint32
 	Typed    bool // as in Write
 }
@@ -132,7 +132,7 @@ type Tidy struct {
 // a rule is relaxed their times can be written again.
 type Retain struct {
 	Rules []Rule
-	// Noted has the group note if it may have opened such times. It needs cluster.Release61.
+	// Noted has the group note if it may have opened such times. It needs cluster.Version6.
 	Noted bool
 }
 
@@ -186,7 +186,7 @@ type Compare struct{ Index, Hash uint64 }
 type Split struct {
 	Modulus int
 	Voters  []cluster.NodeID // the child's
-	Bare    bool             // it gets no devices; this needs cluster.Release6
+	Bare    bool             // it gets no devices; this needs cluster.Version5
 
 	child []byte // its first state
 }
@@ -204,7 +204,7 @@ type Forget struct {
 	Checked uint64
 }
 
-// Shelve drops the runs of slices from memory, now that manifests have them. It needs cluster.Release6, like Vet and Copy.
+// Shelve drops the runs of slices from memory, now that manifests have them. It needs cluster.Version5, like Vet and Copy.
 type Shelve struct {
 	Job     uint64
 	Shelves []Shelf

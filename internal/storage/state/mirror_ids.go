@@ -13,7 +13,7 @@ const kindMirrorIDs byte = 70
 
 // MirrorIDs brings a standby's IDs of deletes nearer to those of the backup that it shows. Any other ID would stop a
 // delete that the backup's points have not had, and so would the progress of the cluster's own deletes, which goes too.
-// It needs cluster.Release61.
+// It needs cluster.Version6.
 type MirrorIDs struct {
 	// The standby had this epoch while it showed the backup, and Ended says that no round was under way.
 	Epoch   uint64

@@ -68,7 +68,7 @@ type State struct {
 	Clock     interface{ Now() time.Duration }
 	reachedAt time.Duration // when the last checkpoint or entry about bars came
 
-	// LogsRows lets Lookups make rows, which need cluster.Release6.
+	// LogsRows lets Lookups make rows, which need cluster.Version5.
 	LogsRows atomic.Bool
 	// LogsEmptied has Lookups name the series that may need an Emptied.
 	LogsEmptied atomic.Bool
