@@ -24,7 +24,6 @@ type crowd struct {
 }
 
 func onACrowd(t *testing.T, seeds int, main func(*crowd)) {
-	t.Parallel()
 	sim.Seeds(t, seeds, func(seed uint64) sim.Result {
 		return simulateOn(seed, crowdNodes, 2*crowdNodes, func(r *rig) {
 			c := &crowd{rig: r, calls: map[string]int{}}

@@ -16,7 +16,6 @@ var allSizes = []int{2, 3, 6, 8}
 
 // onSizes runs a test on clusters of several sizes. One above the usual has a single group, so some nodes get no pulse from the control leader.
 func onSizes(t *testing.T, sizes []int, main func(r *rig, leader cluster.NodeID)) {
-	t.Parallel()
 	for _, size := range sizes {
 		groups := size
 		if size > nodes {

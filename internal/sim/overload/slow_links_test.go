@@ -72,7 +72,6 @@ func overUnevenLinks(longest time.Duration) func(*rig) error {
 
 // onSeeds runs a case that returns what has gone wrong.
 func onSeeds(t *testing.T, machines, groups int, run func(*rig) error) {
-	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateOn(seed, machines, groups, func(r *rig) { r.Must(run(r)) })
 	})
