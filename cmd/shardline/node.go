@@ -47,10 +47,11 @@ type securityFlags struct {
 	Secret     string   `group:"Security" help:"Cluster secret, from which nodes derive mutual TLS. Needed off loopback."`
 	ReadToken  []string `group:"Security" sep:"none" help:"Token for queries and /metrics. Each token flag may be repeated."`
 	WriteToken []string `group:"Security" sep:"none" help:"Token for those and for writes. Needed off loopback."`
-	AdminToken []string `group:"Security" sep:"none" help:"Token for those and for administration (default: the write tokens)."`
+	AdminToken []string `group:"Security" sep:"none" help:"Token for those and for administration. Needed off loopback; on it, the write tokens serve if there is none."`
 	TokenFile  string   `group:"Security" type:"path" help:"Take the tokens from this file instead, and follow its changes. It has lines like SHARDLINE_WRITE_TOKEN=..."`
-	TLSCert    string   `group:"Security" name:"tls-cert" type:"path" help:"Certificate for HTTPS, in PEM. The node follows its changes."`
+	TLSCert    string   `group:"Security" name:"tls-cert" type:"path" help:"Certificate for HTTPS, in PEM. Needed off loopback. The node follows its changes."`
 	TLSKey     string   `group:"Security" name:"tls-key" type:"path" help:"Its private key."`
+	PlainHTTP  bool     `group:"Security" name:"plain-http" help:"Off loopback, do without TLS, as where a proxy or the network encrypts."`
 	AllowHost  []string `group:"Security" placeholder:"NAME" help:"With no tokens, answer to these names as well as to localhost."`
 }
 
@@ -59,6 +60,7 @@ type providerFlags struct {
 	Issuer       string   `placeholder:"URL" help:"The OpenID Connect provider whose tokens to take. Give every node the same of these flags."`
 	ClientID     string   `name:"client-id" help:"The cluster's client ID there."`
 	ClientSecret string   `help:"Its secret, unless the client is public."`
+	ClientAuth   string   `default:"discover" enum:"discover,basic,post" help:"How to send the secret: basic, post, or discover for the first of those that the provider offers."`
 	Audiences    []string `name:"audience" sep:"none" help:"Take bearer tokens for this audience too."`
 	Scopes       []string `name:"scope" default:"profile,email" help:"What to ask for beside openid. Some providers need groups here."`
 	GroupsClaim  string   `default:"groups" help:"The claim that lists a user's groups."`
@@ -104,7 +106,7 @@ func (c *nodeCommand) Run(ctx context.Context, cli *kong.Context) error {
 	err := server.Run(ctx, server.Config{
 		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
 		VoterOnly: c.VoterOnly, Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
-		CertFile: c.TLSCert, KeyFile: c.TLSKey, Provider: accounts.ProviderConfig(c.OIDC),
+		CertFile: c.TLSCert, KeyFile: c.TLSKey, PlainHTTP: c.PlainHTTP, Provider: accounts.ProviderConfig(c.OIDC),
 		Memory: int64(c.Memory), Cache: int64(c.Cache), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
 		OffloadCache: int64(c.OffloadCache), Strings: c.Strings, Version: buildVersion(), Log: log,
 	})

@@ -22,9 +22,9 @@ import (
 // onAMachine plays one part. The machines tell each other how far they are through series in the cluster itself.
 func onAMachine(empty bool) {
 	names := strings.Split(*machines, ",")
-	s := &site{farmland: newFarmland(), token: os.Getenv("SHARDLINE_WRITE_TOKEN"), generator: *index - *nodes, generators: len(names) - *nodes}
+	s := &site{farmland: newFarmland(), token: os.Getenv("SHARDLINE_ADMIN_TOKEN"), generator: *index - *nodes, generators: len(names) - *nodes}
 	if s.generators < 1 || *index < 0 || *index >= len(names) || s.token == "" || os.Getenv("SHARDLINE_SECRET") == "" {
-		log.Fatal("give more -machines than -nodes, an -index among them, and the same SHARDLINE_SECRET and SHARDLINE_WRITE_TOKEN to all")
+		log.Fatal("give more -machines than -nodes, an -index among them, and the same secret and tokens to all")
 	}
 	address := func(node, which int) string { return net.JoinHostPort(names[node], strconv.Itoa(*port+2*node+which)) }
 	for node := range *nodes {

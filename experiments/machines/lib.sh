@@ -2,7 +2,7 @@
 # What the scripts of this folder share. Each runs on every machine at once, as SCRIPT STEP HOST [TIME], and docs/internals/benchmarks.md
 # says how. HOST is the machine's own name in SERVERS or GENERATORS, which list names with spaces between them.
 set -euo pipefail
-: "${SHARDLINE_SECRET:?}" "${SHARDLINE_WRITE_TOKEN:?}" "${DIR:?}" "${LOGS:?}"
+: "${SHARDLINE_SECRET:?}" "${SHARDLINE_ADMIN_TOKEN:?}" "${DIR:?}" "${LOGS:?}"
 shardline=${SHARDLINE:-shardline} port=${PORT:-8400} host=$2 zero=${3:-$EPOCHSECONDS}
 read -ra servers <<<"${SERVERS:?}"
 read -ra generators <<<"${GENERATORS:?}"
@@ -22,7 +22,7 @@ address() { echo "${servers[$1 % ${#servers[@]}]}:$((port + 2 * $1 + ${2:-0}))";
 addresses() { for ((i = 0; i < $1; i++)); do address "$i"; done; }
 urls() { addresses "$1" | paste -sd,; }
 
-get() { curl -sfm 5 -H "Authorization: Bearer $SHARDLINE_WRITE_TOKEN" "$@"; }
+get() { curl -sfm 5 -H "Authorization: Bearer $SHARDLINE_ADMIN_TOKEN" "$@"; }
 metric() { get "$1/metrics" | awk -v name="$2" 'index($1, name) == 1 {sum += $NF} END {printf "%.0f\n", sum}'; } # ADDRESS NAME
 total() { { for a in $(addresses "$1"); do metric "$a" "$2" & done; wait; } | awk '{sum += $1} END {printf "%.0f", sum}'; } # NODES NAME
 ready() { until get "$(address "$1")/ready" >/dev/null; do sleep 0.2; done; }

@@ -42,7 +42,8 @@ func (m *Machine) command(ctx context.Context, argv ...string) *exec.Cmd {
 		argv = append([]string{"taskset", "--cpu-list", m.cores}, argv...)
 	}
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	cmd.Env = append(os.Environ(), "SHARDLINE_SECRET="+m.Secret, "SHARDLINE_WRITE_TOKEN="+m.token())
+	cmd.Env = append(os.Environ(), "SHARDLINE_SECRET="+m.Secret, "SHARDLINE_ADMIN_TOKEN="+m.token(),
+		"SHARDLINE_WRITE_TOKEN="+m.token()[:32], "SHARDLINE_PLAIN_HTTP=true")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
 }

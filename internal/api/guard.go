@@ -32,7 +32,7 @@ func (r role) String() string { return [...]string{"no", "no", "read", "write", 
 type Tokens struct {
 	Read  []string // queries and /metrics
 	Write []string // all that, and writes
-	Admin []string // all that, and /api/v1/admin/; if there is none, Write serves
+	Admin []string // all that, and /api/v1/admin/; if there is none, as only loopback allows, Write serves
 }
 
 // Guard decides who may make a request. With no tokens, that is every program on this machine, but no foreign web page.

@@ -13,3 +13,10 @@ mutant ticket-lease api/accounts/keyring.go '!k.useLease() || t.digest' 't.diges
 mutant key-age api/accounts/provider_keys.go 'spent >= 1' 'spent >= 100' ./internal/api/accounts -run QuietSpell
 mutant keys-outlast-outage api/accounts/provider_keys.go 'f.err != nil && last != nil' 'last != nil && false' ./internal/api/accounts -run OutlastAnOutage
 mutant board-leeway model/registry/table.go 'return left < 0' 'return false' ./internal/api/accounts -run OwnersRoom
+mutant exposed-admin node/server/config.go 'case len(t.Admin) == 0 || slices' 'case len(t.Admin) != 0 && slices' ./internal/node/server -run UnsafeSettings
+mutant exposed-file node/server/credentials.go 'c.checkTokens(t); err != nil' 'c.checkTokens(t); false' ./internal/node/server -run TokenFileOffLoopback
+mutant exposed-plain node/server/config.go '&& !c.PlainHTTP' '&& false' ./internal/node/server -run UnsafeSettings
+mutant sign-in-guesses api/accounts/provider_keys.go 'p.cfg.authStyle(about.AuthMethods)' 'oauth2.AuthStyleAutoDetect' ./internal/api/accounts -run ItsCodeOnce
+mutant sign-in-outage api/accounts/provider_signin.go 'isOutage(refusal.Response.StatusCode), ' '' ./internal/api/accounts -run FailedProvider
+mutant userinfo-unasked api/accounts/provider_signin.go 'if who.noClaim {' 'if false {' ./internal/api/accounts -run UserInfo
+mutant userinfo-subject api/accounts/provider_userinfo.go 'claims["sub"] != subject' 'false' ./internal/api/accounts -run UserInfo

@@ -156,6 +156,7 @@ func (k *Keyring) WasValid(token string) bool {
 // Await is Find for a token about which that is unsure.
 func (k *Keyring) Await(ctx context.Context, token string) (*access.Caller, error) {
 	look, unknown := func() (*access.Caller, error) { return k.lookUp(token) }, false
+	noScope := ErrUnknown
 	if !IsNamed(token) {
 		who, current := k.provider.remembered(token)
 		if unknown = who == nil; !current {
@@ -165,6 +166,7 @@ func (k *Keyring) Await(ctx context.Context, token string) (*access.Caller, erro
 			}
 		}
 		look = func() (*access.Caller, error) { return k.member(who) }
+		noScope = k.provider.forbidden(who)
 	}
 	ctx, cancel := k.rt.WithTimeout(ctx, refreshLimit)
 	defer cancel()
@@ -180,14 +182,11 @@ func (k *Keyring) Await(ctx context.Context, token string) (*access.Caller, erro
 	}
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	switch caller, err := look(); {
-	case !errors.Is(err, ErrUnsure):
-		return caller, err
-	case IsNamed(token):
-		return nil, ErrUnknown
-	default:
-		return nil, fmt.Errorf("%w: none of your groups has a scope in this cluster", ErrForbidden)
+	caller, err := look()
+	if errors.Is(err, ErrUnsure) {
+		return nil, noScope
 	}
+	return caller, err
 }
 
 func (k *Keyring) lookUp(token string) (*access.Caller, error) {

@@ -3,7 +3,6 @@ package accounts
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coreos/go-oidc/v3/oidc"
-	"golang.org/x/oauth2"
 	"golang.org/x/time/rate"
 
 	"github.com/shardline/shardline/internal/base/cache"
@@ -35,6 +32,7 @@ const (
 // ProviderConfig says whose word a node takes for who a user is, by OpenID Connect.
 type ProviderConfig struct {
 	Issuer, ClientID, ClientSecret string
+	ClientAuth                     string   // how to send the secret: "basic", "post", or else as the provider offers
 	Audiences                      []string // of bearer tokens, beside ClientID
 	Scopes                         []string // to ask for, beside openid
 	GroupsClaim                    string
@@ -72,6 +70,7 @@ type identity struct {
 	name, nonce string
 	signer      string // see keySet
 	groups      []string
+	noClaim     bool // the provider gave no claim of groups, which differs from an empty one
 	expires     time.Time
 	scoped      atomic.Pointer[scoped]
 }
@@ -121,7 +120,8 @@ func (p *Provider) remembered(token string) (who *identity, current bool) {
 }
 
 func (p *Provider) verify(ctx context.Context, token string) (*identity, error) {
-	id, signer, err := p.checkSignature(ctx, token)
+	signed, accessToken := splitToken(token)
+	id, signer, err := p.checkSignature(ctx, signed)
 	var claims map[string]any
 	switch {
 	case err != nil:
@@ -135,7 +135,18 @@ func (p *Provider) verify(ctx context.Context, token string) (*identity, error) 
 	if sure, _ := claims["email_verified"].(bool); sure && p.cfg.NameClaim == "" {
 		name, _ = claims["email"].(string)
 	}
-	who := &identity{name: "sso:" + url.PathEscape(cmp.Or(name, id.Subject)), signer: signer, nonce: id.Nonce, groups: textsOf(claims[p.cfg.GroupsClaim]), expires: id.Expiry}
+	groups := claims[p.cfg.GroupsClaim]
+	if groups == nil && accessToken != "" {
+		info, err := p.userInfo(ctx, id.Subject, accessToken)
+		if err != nil {
+			return nil, err
+		}
+		groups = info[p.cfg.GroupsClaim]
+	}
+	who := &identity{
+		name: "sso:" + url.PathEscape(cmp.Or(name, id.Subject)), signer: signer, nonce: id.Nonce,
+		groups: textsOf(groups), noClaim: groups == nil, expires: id.Expiry,
+	}
 	p.identities.Put(sha256.Sum256([]byte(token)), who, int64(4*len(token)))
 	return who, nil
 }
@@ -153,59 +164,11 @@ func textsOf(claim any) (texts []string) {
 	return texts
 }
 
-// SignIn is a browser's visit to the provider, by the code flow with PKCE. The page keeps it meanwhile, so any node can finish it.
-type SignIn struct {
-	RedirectURI string `json:"redirect_uri"`
-	URL         string `json:"url,omitempty"`
-	State       string `json:"state,omitempty"`
-	Nonce       string `json:"nonce,omitempty"`
-	Verifier    string `json:"verifier,omitempty"`
-	Code        string `json:"code,omitempty"`
-}
-
-func (p *Provider) client(ctx context.Context, s *SignIn) (*oauth2.Config, error) {
-	keys := p.current()
-	if keys == nil {
-		f := p.ask(ctx)
-		if keys = f.keySet; keys == nil {
-			return nil, providerDown(f.err)
-		}
+// forbidden says why an identity has no scope.
+func (p *Provider) forbidden(who *identity) error {
+	if who.noClaim {
+		return fmt.Errorf("%w: the identity provider gave no claim %q for you; see the nodes' --oidc-groups-claim and --oidc-scope",
+			ErrForbidden, p.cfg.GroupsClaim)
 	}
-	return &oauth2.Config{
-		ClientID: p.cfg.ClientID, ClientSecret: p.cfg.ClientSecret, Endpoint: keys.endpoint,
-		RedirectURL: s.RedirectURI, Scopes: append([]string{oidc.ScopeOpenID}, p.cfg.Scopes...),
-	}, nil
-}
-
-// Begin fills in all but the code. The provider takes only a RedirectURI that is registered there.
-func (p *Provider) Begin(ctx context.Context, s *SignIn) error {
-	client, err := p.client(ctx, s)
-	if err == nil {
-		s.State, s.Nonce, s.Verifier = rand.Text(), rand.Text(), oauth2.GenerateVerifier()
-		s.URL = client.AuthCodeURL(s.State, oidc.Nonce(s.Nonce), oauth2.S256ChallengeOption(s.Verifier))
-	}
-	return err
-}
-
-// Finish trades the code for the user's token.
-func (p *Provider) Finish(ctx context.Context, s *SignIn) (string, error) {
-	client, err := p.client(ctx, s)
-	if err != nil {
-		return "", err
-	}
-	answer, err := client.Exchange(oidc.ClientContext(ctx, p.http), s.Code, oauth2.VerifierOption(s.Verifier))
-	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refusal.ErrorCode != "" {
-		return "", fmt.Errorf("%w: the identity provider says %.100q", ErrUnknown, refusal.ErrorCode)
-	} else if err != nil {
-		return "", providerDown(err)
-	}
-	token, _ := answer.Extra("id_token").(string)
-	who, err := p.verify(ctx, token)
-	if err != nil {
-		return "", err
-	}
-	if s.Nonce == "" || s.Verifier == "" || who.nonce != s.Nonce {
-		return "", fmt.Errorf("%w: it is from another sign-in", ErrUnknown)
-	}
-	return token, nil
+	return fmt.Errorf("%w: none of your groups has a scope in this cluster", ErrForbidden)
 }

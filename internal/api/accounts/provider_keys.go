@@ -25,9 +25,10 @@ const (
 
 // keySet is a whole answer of the provider.
 type keySet struct {
-	endpoint   oauth2.Endpoint
-	algorithms []string
-	keys       map[string]*jose.JSONWebKey // by ID and thumbprint
+	endpoint    oauth2.Endpoint
+	userInfoURL string
+	algorithms  []string
+	keys        map[string]*jose.JSONWebKey // by ID and thumbprint
 }
 
 // fetch is what a node knew after it had asked the provider.
@@ -67,6 +68,18 @@ func (p *Provider) current() *keySet {
 	return f.keySet
 }
 
+// known is current, but asks the provider if it must.
+func (p *Provider) known(ctx context.Context) (*keySet, error) {
+	if keys := p.current(); keys != nil {
+		return keys, nil
+	}
+	f := p.ask(ctx)
+	if f.keySet == nil {
+		return nil, providerDown(f.err)
+	}
+	return f.keySet, nil
+}
+
 // ask returns a fetch that began after the call. It has no keys if ctx ended first.
 func (p *Provider) ask(ctx context.Context) *fetch {
 	err := p.fetching.do(ctx, p.rt, func() error {
@@ -91,7 +104,10 @@ func (p *Provider) download(ctx context.Context) (*keySet, error) {
 	if err != nil {
 		return nil, err
 	}
-	var about oidc.ProviderConfig
+	var about struct {
+		oidc.ProviderConfig
+		AuthMethods []string `json:"token_endpoint_auth_methods_supported"`
+	}
 	if err := found.Claims(&about); err != nil {
 		return nil, err
 	}
@@ -112,7 +128,9 @@ func (p *Provider) download(ctx context.Context) (*keySet, error) {
 	if err != nil {
 		return nil, fmt.Errorf("its keys: %w", err)
 	}
-	return &keySet{found.Endpoint(), about.Algorithms, keys}, nil
+	endpoint := found.Endpoint()
+	endpoint.AuthStyle = p.cfg.authStyle(about.AuthMethods)
+	return &keySet{endpoint, about.UserInfoURL, about.Algorithms, keys}, nil
 }
 
 // readKeys passes over keys that it cannot read, as RFC 7517 asks. Only an empty list withdraws all.

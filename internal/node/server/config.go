@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/api"
@@ -34,6 +35,7 @@ type Config struct {
 	TokenFile         string   // replaces Tokens, and is followed as it changes
 	AllowedHosts      []string // names by which clients may reach a node that has no tokens
 	CertFile, KeyFile string
+	PlainHTTP         bool // clients off loopback may do without TLS
 	Provider          accounts.ProviderConfig
 
 	Memory       int64
@@ -84,22 +86,25 @@ func (c *Config) complete() (cluster.Node, error) {
 
 func (c *Config) checkExposure() error {
 	for _, flag := range [][2]string{{"--listen", c.Listen}, {"--http", c.HTTP}} {
-		host, port, err := net.SplitHostPort(flag[1])
+		_, port, err := net.SplitHostPort(flag[1])
 		if err != nil {
 			return fmt.Errorf("%s: %w", flag[0], err)
 		}
 		if port == "" || port == "0" {
 			return fmt.Errorf("%s %s needs a fixed port", flag[0], flag[1])
 		}
-		if ip, err := netip.ParseAddr(host); host == "localhost" || err == nil && ip.IsLoopback() {
-			continue
-		}
-		if c.Secret == "" {
+		if !onLoopback(flag[1]) && c.Secret == "" {
 			return fmt.Errorf("%s %s is off loopback, which needs --secret"+secureHelp, flag[0], flag[1])
 		}
-		if flag[0] == "--http" && len(c.Tokens.Write) == 0 && c.TokenFile == "" {
-			return fmt.Errorf("--http %s is off loopback, which needs --write-token"+secureHelp, flag[1])
+	}
+	if c.TokenFile == "" || len(c.Tokens.Write) > 0 { // these serve until the file is usable
+		if err := c.checkExposed(c.Tokens); err != nil {
+			return err
 		}
+	}
+	if !onLoopback(c.HTTP) && c.CertFile == "" && !c.PlainHTTP {
+		return fmt.Errorf("--http %s is off loopback, where tokens would travel in the clear: give --tls-cert and --tls-key, "+
+			"which `shardline secure --host NAME` makes, or set SHARDLINE_PLAIN_HTTP=true if a proxy or the network encrypts for you", c.HTTP)
 	}
 	if (c.CertFile == "") != (c.KeyFile == "") {
 		return errors.New("--tls-cert and --tls-key go together")
@@ -108,6 +113,26 @@ func (c *Config) checkExposure() error {
 		return errors.New("--oidc-issuer needs --write-token, as a node with no tokens lets everyone do everything" + secureHelp)
 	}
 	return cmp.Or(c.Provider.Check(), checkTokens(c.Tokens))
+}
+
+// checkExposed fails if the tokens would let a sender on another machine act as an admin.
+func (c *Config) checkExposed(t api.Tokens) error {
+	switch {
+	case onLoopback(c.HTTP):
+		return nil
+	case len(t.Write) == 0:
+		return fmt.Errorf("--http %s is off loopback, which needs --write-token and --admin-token"+secureHelp, c.HTTP)
+	case len(t.Admin) == 0 || slices.ContainsFunc(t.Admin, func(token string) bool { return slices.Contains(t.Write, token) }):
+		return fmt.Errorf("--http %s is off loopback, which needs an --admin-token that is no write token, "+
+			"or every sender could delete"+secureHelp, c.HTTP)
+	}
+	return nil
+}
+
+func onLoopback(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	ip, _ := netip.ParseAddr(host)
+	return host == "localhost" || ip.IsLoopback()
 }
 
 // reachable puts host in an address that names none, such as 0.0.0.0:8400.

@@ -30,6 +30,7 @@ const (
 type credentials struct {
 	log         *slog.Logger
 	guard       *api.Guard
+	checkTokens func(api.Tokens) error
 	certificate atomic.Pointer[tls.Certificate] // nil without HTTPS
 	sources     []*source
 
@@ -49,7 +50,7 @@ type source struct {
 }
 
 func loadCredentials(cfg *Config, t *transport.Transport) (*credentials, error) {
-	c := &credentials{log: cfg.Log, guard: api.NewGuard(cfg.Tokens, cfg.AllowedHosts), transport: t, firstSecret: cfg.Secret}
+	c := &credentials{log: cfg.Log, guard: api.NewGuard(cfg.Tokens, cfg.AllowedHosts), checkTokens: cfg.checkExposed, transport: t, firstSecret: cfg.Secret}
 	if cfg.TokenFile != "" {
 		tokens := &source{flag: "--token-file", paths: []string{cfg.TokenFile}, use: c.useTokens}
 		c.sources = append(c.sources, tokens)
@@ -71,6 +72,9 @@ func loadCredentials(cfg *Config, t *transport.Transport) (*credentials, error) 
 func (c *credentials) useTokens(files [][]byte) error {
 	t, err := ParseTokens(files[0])
 	if err != nil {
+		return err
+	}
+	if err := c.checkTokens(t); err != nil {
 		return err
 	}
 	c.guard.SetTokens(t)
