@@ -10,16 +10,17 @@ import (
 
 type adminCommand struct {
 	operatorFlags
-	Drain     drainCommand     `cmd:"" help:"Start moving a node's replicas and files to other nodes."`
-	Undrain   undrainCommand   `cmd:"" help:"Let a draining node take copies again."`
-	Remove    removeCommand    `cmd:"" help:"Drain a node, wait for that, and end its membership."`
-	Retention retentionCommand `cmd:"" help:"Show or change how long points are kept."`
-	Offload   offloadCommand   `cmd:"" help:"Keep old points in an object store, and not on the nodes' disks."`
-	Upgrade   upgradeCommand   `cmd:"" help:"Show where an upgrade stands, or keep the way back open."`
-	PlaceBy   placeCommand     `cmd:"" help:"Show or change the label by which devices are kept together."`
-	Delete    deleteCommand    `cmd:"" help:"Delete the points of some series in a range of time."`
-	Rename    renameCommand    `cmd:"" help:"Give stored series another name or other labels."`
-	Override  overrideCommand  `cmd:"" help:"Go on without nodes that are lost for good, accepting that writes may be lost."`
+	Drain        drainCommand        `cmd:"" help:"Start moving a node's replicas and files to other nodes."`
+	Undrain      undrainCommand      `cmd:"" help:"Let a draining node take copies again."`
+	Remove       removeCommand       `cmd:"" help:"Drain a node, wait for that, and end its membership."`
+	Retention    retentionCommand    `cmd:"" help:"Show or change how long points are kept."`
+	Offload      offloadCommand      `cmd:"" help:"Keep old points in an object store, and not on the nodes' disks."`
+	Upgrade      upgradeCommand      `cmd:"" help:"Show where an upgrade stands, or keep the way back open."`
+	PlaceBy      placeCommand        `cmd:"" help:"Show or change the label by which devices are kept together."`
+	DeviceLabels deviceLabelsCommand `cmd:"" help:"Show or change the labels that name devices."`
+	Delete       deleteCommand       `cmd:"" help:"Delete the points of some series in a range of time."`
+	Rename       renameCommand       `cmd:"" help:"Give stored series another name or other labels."`
+	Override     overrideCommand     `cmd:"" help:"Go on without nodes that are lost for good, accepting that writes may be lost."`
 }
 
 func (*adminCommand) Help() string {

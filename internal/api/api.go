@@ -45,6 +45,8 @@ type Querier interface {
 type Backend struct {
 	Querier Querier
 	Writer  write.Cluster
+	// Fields returns stored holds and units.
+	Fields func(ctx context.Context, scope *chart.Scope) (*chart.Fields, error)
 	// Seal returns once every point acknowledged before the call is in slice files.
 	Seal func(ctx context.Context) error
 	// Leaderless, if set, returns an error that names a group which has no leader, or nil.
@@ -161,6 +163,7 @@ func newServer(cfg Config) *server {
 	s.route("/api/v1/labels", "GET", reader, byStep, s.listLabels)
 	s.route("/api/v1/labels/{name}/values", "GET", reader, byStep, s.listValues)
 	s.route("/api/v1/values", "GET", reader, byStep, s.listValues)
+	s.route("/api/v1/fields", "GET", reader, byStep, s.listFields)
 	s.route("/api/v1/gateways", "GET", reader, brief, s.inJSON(s.listGateways))
 	s.route("/query", "", reader, byStep, s.joined(s.mount(cfg.InfluxQL)))
 

@@ -282,17 +282,17 @@ func TestBudget(t *testing.T) {
 func TestTokens(t *testing.T) {
 	w := newWorld(6, 3, 2)
 	w.addWalks("a", 1, 2, 50, 0)
-	good := encodeToken(77, cluster.Cut{50, 100}, 0)
+	good := encodeToken(77, snapshot{cut: cluster.Cut{50, 100}})
 	w.run(t, func() {
 		for token, want := range map[string]cluster.Code{
-			good:                                      "",
-			good[:len(good)-1]:                        cluster.BadRequest,
-			good[:5] + "_" + good[6:]:                 cluster.BadRequest,
-			"not a token":                             cluster.BadRequest,
-			encodeToken(78, w.cut, 0):                 cluster.BadRequest,
-			encodeToken(77, cluster.Cut{100}, 0):      cluster.BadRequest,
-			encodeToken(77, cluster.Cut{100, 101}, 0): cluster.BadRequest,
-			encodeToken(77, cluster.Cut{100, 49}, 0):  cluster.SnapshotExpired,
+			good:                                  "",
+			good[:len(good)-1]:                    cluster.BadRequest,
+			good[:5] + "_" + good[6:]:             cluster.BadRequest,
+			"not a token":                         cluster.BadRequest,
+			encodeToken(78, snapshot{cut: w.cut}): cluster.BadRequest,
+			encodeToken(77, snapshot{cut: cluster.Cut{100}}):      cluster.BadRequest,
+			encodeToken(77, snapshot{cut: cluster.Cut{100, 101}}): cluster.BadRequest,
+			encodeToken(77, snapshot{cut: cluster.Cut{100, 49}}):  cluster.SnapshotExpired,
 		} {
 			req := request("a", 10)
 			req.Snapshot, w.floor = token, 50
@@ -305,10 +305,10 @@ func TestTokens(t *testing.T) {
 
 func FuzzToken(f *testing.F) {
 	topo := &cluster.Topology{ClusterID: 5, Groups: make([]cluster.Group, 2)}
-	f.Add(encodeToken(5, cluster.Cut{1, math.MaxUint64}, 0))
+	f.Add(encodeToken(5, snapshot{cut: cluster.Cut{1, math.MaxUint64}}))
 	f.Fuzz(func(t *testing.T, token string) {
-		if cut, _, err := decodeToken(token, topo); err == nil && len(cut) != 2 || err != nil && !cluster.Is(err, cluster.BadRequest) {
-			t.Fatalf("got %v, %v", cut, err)
+		if s, err := decodeToken(token, topo); err == nil && len(s.cut) != 2 || err != nil && !cluster.Is(err, cluster.BadRequest) {
+			t.Fatalf("got %v, %v", s.cut, err)
 		}
 	})
 }

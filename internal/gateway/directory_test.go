@@ -71,7 +71,7 @@ func TestSelectorSkipsOnlyGroupsKnownToLackItsLabels(t *testing.T) {
 func TestAnExpiredTokenIsNotAnsweredFromNewerLabels(t *testing.T) {
 	for _, nodes := range []int{3, cluster.MostSmall + 1} {
 		w := labeledWorld(nodes)
-		token := encodeToken(w.topo.ClusterID, w.cut, 0)
+		token := encodeToken(w.topo.ClusterID, snapshot{cut: w.cut})
 		w.stored = slices.Delete(w.stored, 3, 4)
 		for g := range w.cut {
 			w.cut[g] += 1000

@@ -24,11 +24,11 @@ func (q *query) follow(held *chart.Held) {
 	if held == nil || !q.spec.Follows(&held.Basis) {
 		return
 	}
-	cut, _, err := decodeToken(held.Snapshot, q.topo)
+	then, err := decodeToken(held.Snapshot, q.topo)
 	if err != nil { // it may be of a cluster that this one has replaced
 		return
 	}
-	q.class, q.holding = refreshClass, &holding{held.Lines, cut, make(map[uint64]int, len(held.Lines))}
+	q.class, q.holding = refreshClass, &holding{held.Lines, then.cut, make(map[uint64]int, len(held.Lines))}
 	for i := range held.Lines {
 		q.holding.byKey[held.Lines[i].Key] = i
 	}

@@ -10,99 +10,149 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// A token is URL-safe base64 of: a version byte, the cluster's ID in 8 bytes, a uvarint log index for
-// each home group, and a CRC-32 of all that. Where devices are placed by a label, a uvarint generation comes before the indexes.
+// snapshot is what a token names.
+type snapshot struct {
+	cut        cluster.Cut
+	generation uint64 // see cluster.Placement
+	revision   uint64 // of the cluster.Metadata
+}
+
+// A token is URL-safe base64 of: a version byte, the cluster's ID in 8 bytes, some uvarints, and a CRC-32 of all that. The
+// uvarints end with a log index for each home group. A token has the lowest version that can name its snapshot.
 const (
-	tokenVersion       = 1
-	placedTokenVersion = 2
-	tokenHeader        = 9
+	plainToken   = 1
+	placedToken  = 2 // the generation comes first
+	revisedToken = 3 // the generation, and then the revision
+	tokenHeader  = 9
 )
 
 var tokenEncoding = base64.RawURLEncoding.Strict()
 
-func encodeToken(clusterID uint64, cut cluster.Cut, generation uint64) string {
-	b := binary.LittleEndian.AppendUint64(append(make([]byte, 0, 128), tokenVersion), clusterID)
-	if generation != 0 {
-		b[0] = placedTokenVersion
-		b = binary.AppendUvarint(b, generation)
+func encodeToken(clusterID uint64, s snapshot) string {
+	b := binary.LittleEndian.AppendUint64(append(make([]byte, 0, 128), plainToken), clusterID)
+	if s.generation != 0 || s.revision != 0 {
+		b[0] = placedToken
+		b = binary.AppendUvarint(b, s.generation)
 	}
-	for _, index := range cut {
+	if s.revision != 0 {
+		b[0] = revisedToken
+		b = binary.AppendUvarint(b, s.revision)
+	}
+	for _, index := range s.cut {
 		b = binary.AppendUvarint(b, index)
 	}
 	return tokenEncoding.EncodeToString(binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
 }
 
-func decodeToken(token string, topo *cluster.Topology) (cut cluster.Cut, generation uint64, _ error) {
+func decodeToken(token string, topo *cluster.Topology) (s snapshot, _ error) {
 	damaged := cluster.Errorf(cluster.BadRequest, "snapshot: not a token from an earlier answer, or damaged")
 	b, err := tokenEncoding.DecodeString(token)
 	end := len(b) - crc32.Size
-	if err != nil || end < tokenHeader || b[0] != tokenVersion && b[0] != placedTokenVersion ||
+	if err != nil || end < tokenHeader || b[0] < plainToken || b[0] > revisedToken ||
 		crc32.ChecksumIEEE(b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
-		return nil, 0, damaged
+		return s, damaged
 	}
 	if binary.LittleEndian.Uint64(b[1:]) != topo.ClusterID {
-		return nil, 0, cluster.Errorf(cluster.BadRequest, "snapshot: the token is from another cluster")
+		return s, cluster.Errorf(cluster.BadRequest, "snapshot: the token is from another cluster")
 	}
-	placed := b[0] == placedTokenVersion
-	for b = b[tokenHeader:end]; len(b) > 0; {
-		index, size := binary.Uvarint(b)
+	var numbers []uint64
+	for rest := b[tokenHeader:end]; len(rest) > 0; {
+		number, size := binary.Uvarint(rest)
 		if size <= 0 {
-			return nil, 0, damaged
+			return s, damaged
 		}
-		cut, b = append(cut, index), b[size:]
+		numbers, rest = append(numbers, number), rest[size:]
 	}
-	if placed && len(cut) > 0 {
-		generation, cut = cut[0], cut[1:]
+	beforeCut := int(b[0] - plainToken)
+	if len(numbers) < beforeCut+topo.Homes().First {
+		return s, damaged
 	}
-	if len(cut) < topo.Homes().First {
-		return nil, 0, damaged
+	s.cut = numbers[beforeCut:]
+	if b[0] >= placedToken {
+		s.generation = numbers[0]
 	}
-	return cut, generation, nil
+	if b[0] >= revisedToken {
+		s.revision = numbers[1]
+	}
+	return s, nil
 }
 
-// openSnapshot sets q.cut to a fresh cut, or to the one that the scope's token names.
-func (q *query) openSnapshot(ctx context.Context) (err error) {
-	defer func() {
-		q.topo = q.gw.cfg.Control.Topology() // the cut may have newer groups
-		q.metadata = q.topo.Metadata
-	}()
-	if q.scope.Snapshot != "" {
-		q.cut, q.generation, err = decodeToken(q.scope.Snapshot, q.topo)
-		if err != nil || covers(q.gw.cfg.Control.KnownCut(), q.cut) && q.generation <= q.topo.Generation() {
-			return err
-		}
+// openSnapshot sets the query's cut, generation and metadata: to fresh ones, or to those that the scope's token names.
+func (q *query) openSnapshot(ctx context.Context) error {
+	find := q.freshSnapshot
+	if q.scope.Snapshot != "" || q.cut != nil {
+		find = q.namedSnapshot
 	}
-	latest, then, err := q.readCut(ctx)
-	switch {
-	case err != nil:
-		return unavailable("no snapshot could be read from the control group: "+err.Error(), q.wholeScope())
-	case q.cut == nil && then.Restore.Unfinished:
-		return unavailable(fmt.Sprintf("the cluster has only part of backup %s: let that restore end, run it again, "+
-			"or accept what is there with `shardline restore --abandon`", then.Restore.Backup), q.wholeScope())
-	case q.cut == nil && then.Standby != nil && then.Standby.Shown.Backup == "":
-		return unavailable("this cluster is a standby that has no whole backup yet", q.wholeScope())
-	case q.cut == nil && then.StandbyRound() != nil:
-		q.cut, q.generation = then.StandbyRound().Cut, then.StandbyRound().Generation
-	case q.cut == nil:
-		q.cut, q.generation = latest, then.Generation()
-	case !covers(latest, q.cut) || q.generation > then.Generation():
-		return cluster.Errorf(cluster.BadRequest, "snapshot: the token names a snapshot that this cluster has not taken")
+	s, err := find(ctx)
+	q.topo = q.gw.cfg.Control.Topology() // the cut may have newer groups
+	if err != nil {
+		return err
 	}
+	metadata, known := q.topo.Metadata.At(s.revision)
+	if !known {
+		return cluster.Errorf(cluster.SnapshotExpired, "snapshot: the cluster no longer knows the holds and the labels of devices that it had then")
+	}
+	q.cut, q.generation, q.metadata = s.cut, s.generation, metadata
 	return nil
 }
 
-// readCut returns the latest cut, and a topology that has its generation and says how far a full restore had come by then.
+func (q *query) freshSnapshot(ctx context.Context) (snapshot, error) {
+	latest, then, err := q.readCut(ctx)
+	switch {
+	case err != nil:
+		return snapshot{}, err
+	case then.Restore.Unfinished:
+		return snapshot{}, unavailable(fmt.Sprintf("the cluster has only part of backup %s: let that restore end, run it again, "+
+			"or accept what is there with `shardline restore --abandon`", then.Restore.Backup), q.wholeScope())
+	case then.Standby != nil && then.Standby.Shown.Backup == "":
+		return snapshot{}, unavailable("this cluster is a standby that has no whole backup yet", q.wholeScope())
+	case then.StandbyRound() != nil:
+		round := then.StandbyRound()
+		return snapshot{round.Cut, round.Generation, then.Metadata.RevisionNumber()}, nil
+	}
+	return snapshot{latest, then.Generation(), then.Metadata.RevisionNumber()}, nil
+}
+
+// namedSnapshot returns that of the token, or the one that the query has opened before, once this node knows of it.
+func (q *query) namedSnapshot(ctx context.Context) (s snapshot, err error) {
+	if q.scope.Snapshot == "" {
+		return q.snapshot(), nil
+	}
+	s, err = decodeToken(q.scope.Snapshot, q.topo)
+	if err != nil || s.isTaken(q.gw.cfg.Control.KnownCut(), q.topo) {
+		return s, err
+	}
+	latest, then, err := q.readCut(ctx)
+	if err == nil && !s.isTaken(latest, then) {
+		err = cluster.Errorf(cluster.BadRequest, "snapshot: the token names a snapshot that this cluster has not taken")
+	}
+	return s, err
+}
+
+// isTaken reports whether the snapshot is no later than a cut and a topology.
+func (s snapshot) isTaken(cut cluster.Cut, t *cluster.Topology) bool {
+	return covers(cut, s.cut) && s.generation <= t.Generation() && s.revision <= t.Version
+}
+
+// readCut returns the latest cut, and a topology that has its generation and metadata, and says how far a full restore had come by then.
 func (q *query) readCut(ctx context.Context) (cluster.Cut, *cluster.Topology, error) {
 	for control := q.gw.cfg.Control; ; {
 		before := control.Topology()
 		cut, err := control.ReadCut(ctx)
-		if err != nil || control.Topology().ReadsAs(before) {
-			return cut, before, err
+		if err != nil {
+			return nil, nil, unavailable("no snapshot could be read from the control group: "+err.Error(), q.wholeScope())
+		}
+		if control.Topology().ReadsAs(before) {
+			return cut, before, nil
 		}
 	}
 }
 
-func (q *query) token() string { return encodeToken(q.topo.ClusterID, q.cut, q.generation) }
+func (q *query) snapshot() snapshot {
+	return snapshot{q.cut, q.generation, q.metadata.RevisionNumber()}
+}
+
+func (q *query) token() string { return encodeToken(q.topo.ClusterID, q.snapshot()) }
 
 func covers(later, earlier cluster.Cut) bool {
 	if len(later) < len(earlier) {

@@ -2,7 +2,8 @@ package gateway
 
 import "github.com/shardline/shardline/internal/model/cluster"
 
-// TokenOf returns the token of a snapshot.
+// TokenOf returns the token of a cut and its generation, with the latest metadata.
 func (gw *Gateway) TokenOf(cut cluster.Cut, generation uint64) string {
-	return encodeToken(gw.cfg.Control.Topology().ClusterID, cut, generation)
+	t := gw.cfg.Control.Topology()
+	return encodeToken(t.ClusterID, snapshot{cut, generation, t.Metadata.RevisionNumber()})
 }

@@ -81,7 +81,7 @@ func TestAnErrorNamesAllItsScopeWhileTheControlGroupIsDown(t *testing.T) {
 		s := w.stored[0]
 		w.lost[s.view.Runs[1].File.ID] = true
 		req := request("a", 10)
-		req.Start, req.End, req.Snapshot = 0, 300, encodeToken(w.topo.ClusterID, w.cut, 0)
+		req.Start, req.End, req.Snapshot = 0, 300, encodeToken(w.topo.ClusterID, snapshot{cut: w.cut})
 		w.run(t, func() {
 			for _, n := range w.nodes[3 : 3+down] {
 				n.endpoint.Kill()

@@ -61,7 +61,7 @@ func TestASealDoesNotGetAFoldRefused(t *testing.T) {
 	}
 	w.run(t, func() {
 		req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}, Grouped: true}
-		req.Snapshot = encodeToken(w.topo.ClusterID, w.cut, 0)
+		req.Snapshot = encodeToken(w.topo.ClusterID, snapshot{cut: w.cut})
 		w.nodes[0].do(func() {
 			if _, err := w.nodes[0].gateway.Aggregate(context.Background(), req); err != nil {
 				w.Failf("%v", err)

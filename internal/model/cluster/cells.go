@@ -174,6 +174,7 @@ func (t *Topology) Generation() uint64 { return t.Homes().Generation() }
 // before the end of a restore or a round.
 func (t *Topology) ReadsAs(before *Topology) bool {
 	return t.Restore == before.Restore && t.Generation() == before.Generation() &&
+		t.Metadata.RevisionNumber() == before.Metadata.RevisionNumber() &&
 		t.StandbyEpoch() == before.StandbyEpoch() && (t.StandbyRound() == nil) == (before.StandbyRound() == nil)
 }
 

@@ -950,16 +950,37 @@ func (z *Exception) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Field) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Name"
-	o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-	o = msgp.AppendString(o, z.Name)
-	// string "Hold"
-	o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
-	o = msgp.AppendInt64(o, z.Hold)
-	// string "Unit"
-	o = append(o, 0xa4, 0x55, 0x6e, 0x69, 0x74)
-	o = msgp.AppendString(o, z.Unit)
+	// check for omitted fields
+	zb0001Len := uint32(3)
+	var zb0001Mask uint8 /* 3 bits */
+	_ = zb0001Mask
+	if z.Hold == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	if z.Unit == "" {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Name"
+		o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+		o = msgp.AppendString(o, z.Name)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Hold"
+			o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+			o = msgp.AppendInt64(o, z.Hold)
+		}
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Unit"
+			o = append(o, 0xa4, 0x55, 0x6e, 0x69, 0x74)
+			o = msgp.AppendString(o, z.Unit)
+		}
+	}
 	return
 }
 
@@ -1760,27 +1781,61 @@ func (z *Map) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Metadata) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 4
 	// string "Fields"
-	o = append(o, 0x82, 0xa6, 0x46, 0x69, 0x65, 0x6c, 0x64, 0x73)
+	o = append(o, 0x84, 0xa6, 0x46, 0x69, 0x65, 0x6c, 0x64, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Fields)))
 	for za0001 := range z.Fields {
-		// map header, size 3
-		// string "Name"
-		o = append(o, 0x83, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
-		o = msgp.AppendString(o, z.Fields[za0001].Name)
-		// string "Hold"
-		o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
-		o = msgp.AppendInt64(o, z.Fields[za0001].Hold)
-		// string "Unit"
-		o = append(o, 0xa4, 0x55, 0x6e, 0x69, 0x74)
-		o = msgp.AppendString(o, z.Fields[za0001].Unit)
+		// check for omitted fields
+		zb0002Len := uint32(3)
+		var zb0002Mask uint8 /* 3 bits */
+		_ = zb0002Mask
+		if z.Fields[za0001].Hold == 0 {
+			zb0002Len--
+			zb0002Mask |= 0x2
+		}
+		if z.Fields[za0001].Unit == "" {
+			zb0002Len--
+			zb0002Mask |= 0x4
+		}
+		// variable map header, size zb0002Len
+		o = append(o, 0x80|uint8(zb0002Len))
+
+		// skip if no fields are to be emitted
+		if zb0002Len != 0 {
+			// string "Name"
+			o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+			o = msgp.AppendString(o, z.Fields[za0001].Name)
+			if (zb0002Mask & 0x2) == 0 { // if not omitted
+				// string "Hold"
+				o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+				o = msgp.AppendInt64(o, z.Fields[za0001].Hold)
+			}
+			if (zb0002Mask & 0x4) == 0 { // if not omitted
+				// string "Unit"
+				o = append(o, 0xa4, 0x55, 0x6e, 0x69, 0x74)
+				o = msgp.AppendString(o, z.Fields[za0001].Unit)
+			}
+		}
 	}
 	// string "DeviceLabels"
 	o = append(o, 0xac, 0x44, 0x65, 0x76, 0x69, 0x63, 0x65, 0x4c, 0x61, 0x62, 0x65, 0x6c, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.DeviceLabels)))
 	for za0002 := range z.DeviceLabels {
 		o = msgp.AppendString(o, z.DeviceLabels[za0002])
+	}
+	// string "Revision"
+	o = append(o, 0xa8, 0x52, 0x65, 0x76, 0x69, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Revision)
+	// string "Past"
+	o = append(o, 0xa4, 0x50, 0x61, 0x73, 0x74)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Past)))
+	for za0003 := range z.Past {
+		o, err = z.Past[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Past", za0003)
+			return
+		}
 	}
 	return
 }
@@ -1876,6 +1931,31 @@ func (z *Metadata) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Revision":
+			z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision")
+				return
+			}
+		case "Past":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Past")
+				return
+			}
+			if cap(z.Past) >= int(zb0005) {
+				z.Past = (z.Past)[:zb0005]
+			} else {
+				z.Past = make([]PastRevision, zb0005)
+			}
+			for za0003 := range z.Past {
+				bts, err = z.Past[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Past", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1897,6 +1977,10 @@ func (z *Metadata) Msgsize() (s int) {
 	s += 13 + msgp.ArrayHeaderSize
 	for za0002 := range z.DeviceLabels {
 		s += msgp.StringPrefixSize + len(z.DeviceLabels[za0002])
+	}
+	s += 9 + msgp.Uint64Size + 5 + msgp.ArrayHeaderSize
+	for za0003 := range z.Past {
+		s += z.Past[za0003].Msgsize()
 	}
 	return
 }
@@ -2362,6 +2446,183 @@ func (z *OffloadStore) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OffloadStore) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.StringPrefixSize + len(z.URL) + msgp.StringPrefixSize + len(z.Region) + msgp.StringPrefixSize + len(z.Addressing) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PastRevision) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Fields)))
+	for za0001 := range z.Fields {
+		// check for omitted fields
+		zb0001Len := uint32(3)
+		var zb0001Mask uint8 /* 3 bits */
+		_ = zb0001Mask
+		if z.Fields[za0001].Hold == 0 {
+			zb0001Len--
+			zb0001Mask |= 0x2
+		}
+		if z.Fields[za0001].Unit == "" {
+			zb0001Len--
+			zb0001Mask |= 0x4
+		}
+		// variable map header, size zb0001Len
+		o = append(o, 0x80|uint8(zb0001Len))
+
+		// skip if no fields are to be emitted
+		if zb0001Len != 0 {
+			// string "Name"
+			o = append(o, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+			o = msgp.AppendString(o, z.Fields[za0001].Name)
+			if (zb0001Mask & 0x2) == 0 { // if not omitted
+				// string "Hold"
+				o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+				o = msgp.AppendInt64(o, z.Fields[za0001].Hold)
+			}
+			if (zb0001Mask & 0x4) == 0 { // if not omitted
+				// string "Unit"
+				o = append(o, 0xa4, 0x55, 0x6e, 0x69, 0x74)
+				o = msgp.AppendString(o, z.Fields[za0001].Unit)
+			}
+		}
+	}
+	o = msgp.AppendBool(o, z.LabelsChanged)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeviceLabels)))
+	for za0002 := range z.DeviceLabels {
+		o = msgp.AppendString(o, z.DeviceLabels[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PastRevision) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fields")
+			return
+		}
+		if cap(z.Fields) >= int(zb0002) {
+			z.Fields = (z.Fields)[:zb0002]
+		} else {
+			z.Fields = make([]Field, zb0002)
+		}
+		for za0001 := range z.Fields {
+			var field []byte
+			_ = field
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fields", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				zb0003--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Fields", za0001)
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Name":
+					z.Fields[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Fields", za0001, "Name")
+						return
+					}
+				case "Hold":
+					z.Fields[za0001].Hold, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Fields", za0001, "Hold")
+						return
+					}
+				case "Unit":
+					z.Fields[za0001].Unit, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Fields", za0001, "Unit")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Fields", za0001)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LabelsChanged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LabelsChanged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DeviceLabels")
+			return
+		}
+		if cap(z.DeviceLabels) >= int(zb0004) {
+			z.DeviceLabels = (z.DeviceLabels)[:zb0004]
+		} else {
+			z.DeviceLabels = make([]string, zb0004)
+		}
+		for za0002 := range z.DeviceLabels {
+			z.DeviceLabels[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeviceLabels", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PastRevision) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Fields {
+		s += 1 + 5 + msgp.StringPrefixSize + len(z.Fields[za0001].Name) + 5 + msgp.Int64Size + 5 + msgp.StringPrefixSize + len(z.Fields[za0001].Unit)
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.DeviceLabels {
+		s += msgp.StringPrefixSize + len(z.DeviceLabels[za0002])
+	}
 	return
 }
 

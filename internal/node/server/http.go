@@ -82,6 +82,9 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 	mux.Handle("POST "+admin.PlacementPath, change(s, "placement", n.PlaceBy))
 	mux.Handle("POST "+admin.RetentionPath, change(s, "retention", n.ChangeRetention))
 	mux.Handle("POST "+admin.RetentionPreviewPath, answer(n.PreviewRetention))
+	mux.Handle("POST "+admin.FieldsPath, change(s, "fields", n.ChangeFields))
+	mux.Handle("GET "+admin.DeviceLabelsPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.DeviceLabels(ctx) }))
+	mux.Handle("POST "+admin.DeviceLabelsPath, change(s, "device-labels", n.ChangeDeviceLabels))
 	mux.Handle("POST "+admin.NodePath, change(s, "node", func(ctx context.Context, c admin.NodeChange) (any, error) {
 		return c, n.ChangeNode(ctx, c)
 	}))
@@ -94,7 +97,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 	s.install(api.Config{
 		Backend: api.Backend{
 			Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
-			Homes: n.Control.WriteHomes, Replace: n.Replace, Batons: n.Leaders,
+			Homes: n.Control.WriteHomes, Replace: n.Replace, Batons: n.Leaders, Fields: n.Query.Fields,
 			LacksText: func() bool {
 				t := n.Control.Topology()
 				return t != nil && !t.Has(cluster.Version5)
