@@ -213,6 +213,21 @@ paths:
                   - $ref: "#/components/schemas/Listing"
                   - {type: object, required: [series], properties: {series: {type: array, items: {$ref: "#/components/schemas/Series"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/fields:
+    get:
+      operationId: listFields
+      summary: List the stored holds and units
+      description: With match or within, or a token that reads only some series, only the fields that have such a series come.
+      parameters:
+        - {name: match, in: query, schema: {type: array, items: {type: string}}}
+        - {name: within, in: query, schema: {type: string}}
+        - {name: snapshot, in: query, schema: {type: string}}
+        - {name: timeout, in: query, schema: {type: string, default: 5s}}
+      responses:
+        "200":
+          description: The fields, sorted by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Fields"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/gateways:
     get:
       operationId: listGateways
@@ -347,6 +362,50 @@ paths:
               schema: {type: object, required: [baton, clear], properties: {baton: {type: string}, clear: {type: boolean}}}
         "204": {description: "It is renewed or returned, or has passed on."}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/fields:
+    post:
+      operationId: changeFields
+      summary: Store the holds and units of some fields, all at once
+      description: A hold or a unit that is left out stays as it is, and an empty one is unset.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [fields]
+              properties:
+                fields: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Field"}}
+                "yes": {type: boolean, description: "End a hold of forever, though retention then deletes the values that it spared."}
+      responses:
+        "200":
+          description: Those fields, as they now are.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Fields"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/device-labels:
+    get:
+      operationId: listDeviceLabels
+      summary: List the labels that name devices
+      responses: &deviceLabels
+        "200":
+          description: All of them, sorted.
+          content:
+            application/json:
+              schema: {type: object, required: [labels], properties: {labels: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: changeDeviceLabels
+      summary: Add to the labels that name devices, or remove some
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                add: {type: array, items: {type: string}}
+                remove: {type: array, items: {type: string}}
+      responses: *deviceLabels
   /api/v1/admin/top:
     get:
       operationId: top
@@ -686,6 +745,19 @@ components:
         with: {type: object, additionalProperties: {type: string}, description: Binds names to selectors that each match one series.}
         hold: {$ref: "#/components/schemas/Length"}
         holds: {type: object, additionalProperties: {$ref: "#/components/schemas/Length"}, description: "Gives names in expr or where a limit of their own, in place of hold."}
+    Field:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+        hold: {type: string, description: "A duration such as 10m, or forever."}
+        unit: {type: string}
+    Fields:
+      type: object
+      required: [fields]
+      properties:
+        snapshot: {type: string}
+        fields: {type: array, items: {$ref: "#/components/schemas/Field"}}
     Listing:
       type: object
       required: [snapshot, truncated]

@@ -90,7 +90,7 @@ func readsOf(route string) (requests []string) {
 		post(`, "functions": ["mean"], "bins": {"of": "price", "width": 1}`)
 	case "/api/v1/export", "/api/v1/states":
 		post("")
-	case "/api/v1/series", "/api/v1/labels":
+	case "/api/v1/series", "/api/v1/labels", "/api/v1/fields":
 		each("GET "+route+"?%s", matches...)
 	case "/api/v1/labels/{name}/values":
 		each("GET /api/v1/labels/site/values?%s", matches...)
@@ -128,6 +128,8 @@ func TestNoRouteShowsWhatLiesOutsideAScope(t *testing.T) {
 	writer := s.asRoot("token", "create", "gateway", "--write", `{site="north"}`)
 	s.wantAnswer(0, writer, "POST /write?precision=s m,site=north,id=1 power=1,wind=2 1\nm,site=north,id=1 power=3,wind=4 2", "204")
 
+	s.asRoot("field", "set", "power", "--unit", "kW")
+
 	before := map[string]string{}
 	for _, route := range api.Routes() {
 		request := strings.Replace(route.Method+" "+route.Path, "{", "", 1)
@@ -161,6 +163,7 @@ func TestNoRouteShowsWhatLiesOutsideAScope(t *testing.T) {
 	others := "m,site=south,id=2 power=50 1\nm,site=south,id=2 power=60 3\nm,site=north,id=1 price=7 1\nm,owner=x power=1 1\nhidden,site=south rent=1 1"
 	s.wantAnswer(0, rootToken, "POST /write?precision=s "+others, "204")
 	s.wantAnswer(0, rootToken, "POST /write?precision=s&db=other "+others, "204")
+	s.asRoot("field", "set", "price", "--unit", "EUR")
 	s.wantAnswer(0, rootToken, `PUT /api/v1/boards/south {"title": "south", "view": {}}`, "200")
 	for range 2 {
 		for read, want := range before {
