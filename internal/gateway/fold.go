@@ -37,8 +37,6 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 
 func foldOnce[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {
 	return serve(ctx, gw, scope, func(ctx context.Context, q *query) (*Answer, error) {
-		spec.Untimed = spec.Untimed && q.topo.Has(cluster.Version5)
-		spec.ExactIncrease = q.topo.Has(cluster.Version6)
 		plan, err := fold.NewPlan(&spec)
 		switch {
 		case err != nil:
@@ -64,11 +62,6 @@ func (f *folding) run(ctx context.Context) error {
 	q := f.q
 	if err := q.admit(ctx); err != nil {
 		return err
-	}
-	if f.plan.IsNew() {
-		if err := q.checkScan(); err != nil {
-			return err
-		}
 	}
 	err := f.quote(ctx)
 	if f.keepSealed && cluster.Is(err, cluster.OverBudget) && cluster.AsError(err).NeededBytes > 0 { // a seal must not get a token refused

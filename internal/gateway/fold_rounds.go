@@ -106,9 +106,6 @@ func (f *folding) homeRound(ctx context.Context, homes []*foldHome, quote bool, 
 // askQuotes leaves the homes that have something to fold.
 func (f *folding) askQuotes(ctx context.Context, sum *quotes) (err error) {
 	q := f.q
-	if q.matchesNothing() {
-		return nil
-	}
 	exact := q.byHome(q.scope.Exact)
 	if f.selectors, err = q.narrow(q.scope.Selectors); err != nil {
 		return err

@@ -155,7 +155,6 @@ type query struct {
 	neighbours bool
 	sides      []side // where those lie
 
-	masks      bool // its plans may have some
 	restarts   int  // that it has had
 	repeatable bool // serve runs it, and can start it again. Only such a query has a budget for what it moves
 	// sealsUnfit says that its plan had no room for the runs of seals after the snapshot.
@@ -216,7 +215,6 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 	held := admission.Held(ctx)
 	gw.limiter.Held(held)
 	gw.farLimiter.Held(held)
-	q.masks = q.topo.Has(cluster.Version5)
 	if gw.queries.Add(1) > maxQueries {
 		q.end()
 		return nil, cluster.Errorf(cluster.Overloaded, "this node has %d queries open; try again shortly", maxQueries)
@@ -243,7 +241,7 @@ func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.D
 
 func (q *query) ticket() wire.Ticket {
 	return wire.Ticket{
-		Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began, Twins: q.words.book.Twins(), Masks: q.masks, Spare: q.spare(),
+		Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began, Twins: q.words.book.Twins(), Masks: true, Spare: q.spare(),
 		Tab: q.tab,
 	}
 }

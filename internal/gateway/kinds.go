@@ -5,16 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/scan"
 	"github.com/shardline/shardline/internal/query/wire"
 )
-
-// matchesNothing reports whether the query is for text alone, in a cluster that can have none. Older nodes would send their numbers.
-func (q *query) matchesNothing() bool {
-	return q.scope.Kinds == series.OnlyText && !q.topo.Has(cluster.Version5)
-}
 
 // withoutYielding drops the lines of text that yield to numbers, where their fields have any at the snapshot.
 func (q *query) withoutYielding(ctx context.Context, lines []*scan.Line) ([]*scan.Line, error) {

@@ -100,7 +100,7 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 
 // dropped reports whether the replica sent only the bill, as it took the query for over budget.
 func (g *groupPlan) dropped() bool {
-	return g.Bill.Series > 0 && len(g.Series)+len(g.Packed)+len(g.Names)+len(g.Strings) == 0
+	return g.Bill.Series > 0 && len(g.Series)+len(g.Names)+len(g.Strings) == 0
 }
 
 func sumBills(groups []*groupPlan) (total wire.Bill) {
@@ -111,9 +111,6 @@ func sumBills(groups []*groupPlan) (total wire.Bill) {
 }
 
 func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []series.Series, want asking) ([]*groupPlan, error) {
-	if q.matchesNothing() {
-		return nil, nil
-	}
 	var tasks []scatter.Task
 	work := resolveWork
 	req.Kinds = uint8(q.scope.Kinds)

@@ -85,7 +85,7 @@ func (w *workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.C
 	traffic := q.traffic
 	tab, credit := traffic.openTab(node, min(len(w.tasks), len(q.topo.Nodes)))
 	id := gw.tabs.add(tab)
-	if q.repeatable && q.topo.Has(cluster.Version6) {
+	if q.repeatable {
 		q.tab = wire.Tab{Gateway: uint32(gw.peers.Self()), ID: id, Credit: credit}
 	}
 	method, body := w.exchange.request(tasks)

@@ -48,11 +48,8 @@ func (q *query) derivedItems() (items []*scan.Item) {
 	return items
 }
 
-// checkScan refuses what the cluster cannot scan.
+// checkScan refuses malformed formulas.
 func (q *query) checkScan() error {
-	if !q.topo.Has(cluster.Version5) {
-		return cluster.Errorf(cluster.BadRequest, "formulas, held values, bins, increase, percentiles such as p90 and the operators &, | and ^ need cluster version %d: finish the upgrade first", cluster.Version5)
-	}
 	for _, d := range q.scope.Derived {
 		if err := checkDerived(&d); err != nil {
 			return cluster.Errorf(cluster.BadRequest, "series: %.100q: %v", d.Name, err)

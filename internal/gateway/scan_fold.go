@@ -36,7 +36,7 @@ func (q *query) planScanFold(ctx context.Context, plan *fold.Plan) (*scanFold, e
 	}
 	for _, it := range items {
 		if plan.Binned() {
-			q.addBins(it, plan)
+			it.AddBeside(plan.Bins.Of, plan.Hold)
 		} else if plan.Previous {
 			it.Holds, it.Hold, last = true, plan.Hold, q.spec.End-1
 		}
@@ -120,9 +120,6 @@ func (f *folding) scanPass(ctx context.Context) (err error) {
 	traces := make([]derive.Trace, len(steps))
 	head := &wire.ScanRequest{Op: wire.ScanFold, Fold: wire.FoldSpecOf(s.plan.Spec), Allowance: f.allowance}
 	head.Fold.Where, head.Fold.Operands = nil, nil // the items have them
-	if s.plan.Binned() {
-		f.q.askForBins(&head.Fold)
-	}
 	err = s.run(ctx, head, steps, func(k int, result *wire.Scanned) error {
 		traces[k] = result.Trace()
 		for _, sheet := range result.Sheets {
@@ -136,7 +133,7 @@ func (f *folding) scanPass(ctx context.Context) (err error) {
 	if err == nil && s.plan.Previous {
 		f.addCarried(traces)
 	}
-	return f.q.explainBins(err, s.plan)
+	return err
 }
 
 // addCarried folds the values that hold from one span into later ones. It takes the traces of all spans.

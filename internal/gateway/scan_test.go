@@ -170,8 +170,6 @@ func TestScansArePricedBeforeTheyRead(t *testing.T) {
 		n.wantRefusal(difference(derived.Bins), 0, cluster.OverBudget, "the values found")
 		states.MinLength = 11
 		n.checkDerived(&states)
-		w.topo.ClusterVersion = cluster.Version5 - 1
-		n.wantRefusal(states, 0, cluster.BadRequest, "finish the upgrade")
 		w.checkIdle()
 	})
 }

@@ -1,6 +1,4 @@
 # shellcheck shell=bash
 # Formulas and bins.
 mutant bins-decimal sampling/fold/edges.go 'math.Abs(quotient)*doubt:' '-1:' ./internal/gateway -run BinsHaveDecimalEdges
-mutant bins-older-gateway sampling/fold/bins.go '!f.plan.DecimalEdges &&' 'false &&' ./internal/sampling/fold -run AnOlderGateway
-mutant bins-in-upgrade gateway/scan_bins.go 'spec.BinWidth = 1' '_ = spec' ./internal/gateway -run BinsHaveDecimalEdges
 mutant own-hold query/scan/item.go 'cmp.Or(in.Hold, d.Hold)' 'cmp.Or(d.Hold)' ./internal/gateway -run EachInputHoldsForItsOwnLimit

@@ -15,7 +15,7 @@ mutant turns-uncut sampling/fold/bursts.go 'doubtful := min(s.shared,' 'doubtful
 mutant turns-quick sampling/fold/pace.go 'quick <= (usual.points-1)/7' 'quick <= usual.points' ./internal/sampling/fold -run ShortTurns
 mutant turns-short sampling/fold/bursts.go 'withinAStep := w.first' 'withinAStep := false && w.first' ./internal/sampling/fold -run MayBeOneDevice
 mutant increase-apart sampling/fold/spec.go 'p.area != "" && !p.rises() &&' 'p.area != "" &&' ./internal/sampling/fold -run OwnRises
-mutant increase-exact sampling/fold/cell.go 'rounds := !p.ExactIncrease' 'rounds := true' ./internal/sampling/fold -run OwnRises
+mutant increase-exact sampling/fold/cell.go 'rounds := p.area == Rises' 'rounds := true' ./internal/sampling/fold -run OwnRises
 mutant turns-uncut sampling/fold/turns.go 'if !named || uint64(len(s.bursts)) != t.cuts+1 {' 'if !named {' ./internal/sampling/fold -run SkipsTheCheck
 mutant kinds-counted storage/home/read.go 'found[unsure[i].Series] = n > 0' 'found[unsure[i].Series] = n >= 0' ./internal/storage/home -run MeansItsText
 mutant kinds-beside gateway/kinds.go 'return l.YieldsToNumbers && found' 'return false && found' ./internal/e2e -run WhateverStandsBeside

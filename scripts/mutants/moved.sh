@@ -6,7 +6,7 @@ mutant no-hastened-seal gateway/hasten.go 'len(late) == 0 ||' 'true ||' ./intern
 mutant travel-refuses gateway/resolve.go 'req.Travel = 0' '_ = req' ./internal/gateway -run LargestDashboardRefused
 mutant fold-whole-files query/worker/fold_runs.go 'len(ids) > 0 &&' 'false &&' ./internal/gateway -run FoldOfRunsThatShare
 mutant larger-run-moves net/scatter/choose.go 'i < t.Best' 'false' ./internal/gateway -run TheSmallerMoves
-mutant no-masks gateway/gateway.go 'Masks: q.masks,' '' ./internal/sim/promises -run MingledPoints
+mutant no-masks query/worker/turn.go 'sel.Masks = true' '' ./internal/sim/promises -run MingledPoints
 mutant mask-unheeded sampling/sample/sample.go 'hole.Leaves(from + i)' 'hole.Leaves(i)' ./internal/sim/promises -run EveryKindOfQueryAtAToken
 mutant overtaken-fetches gateway/overtaken.go 'return max(leastSpare, q.traffic.left()/stitch.PointBytes)' 'return 0' ./internal/gateway -run ASealOvertakes
 mutant overtaken-unasked storage/home/read.go 'sel.Charge(unsealing.Needless)' 'nil' ./internal/storage/home -run AsksBeforeItFetches

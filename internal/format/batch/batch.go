@@ -31,7 +31,7 @@ const (
 	version         = 3
 	numberedVersion = 4 // see Numberer
 
-	// These state types, and need cluster.Version5. A part that has only floats does not use them.
+	// These state types. A part that has only floats does not use them.
 	typedVersion         = 5
 	typedNumberedVersion = 6
 

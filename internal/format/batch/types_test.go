@@ -42,9 +42,6 @@ func TestAColumnKeepsItsTypeInEveryForm(t *testing.T) {
 			t.Errorf("version %d has %v, want version %d with %v", data[len(magic)], got, version, want)
 		}
 	}
-	if old := Untyped(part.Data); old[len(magic)] != version || !slices.Equal(typesOf(t, old), make([]series.Type, len(want))) {
-		t.Errorf("for older nodes: % x", old)
-	}
 	halves, err := halve(part)
 	var got []series.Type
 	for _, half := range halves.Parts {

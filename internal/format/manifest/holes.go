@@ -15,7 +15,7 @@ type Hole struct {
 	File        cluster.FileID
 	First, Last int64 // inclusive
 	// Mask, if not empty, has a bit for each point of the run, which is set if the hole leaves that point. The hole then spans
-	// the run, and is its only one. Only a query's plan has such holes, from cluster.Version5 on.
+	// the run, and is its only one. Only a query's plan has such holes.
 	Mask string
 }
 

@@ -57,9 +57,6 @@ func New(cfg Config) *Client {
 // UntilTick implements Cluster.
 func (c *Client) UntilTick() time.Duration { return c.cfg.Control.UntilTick(tick, 0) }
 
-// Joins implements Cluster. Leaders of earlier releases do not say which points were replays.
-func (c *Client) Joins() bool { return c.cfg.Control.Topology().Has(cluster.Version5) }
-
 // IsSlow implements Cluster. It goes by whole windows, or with a short age all live points would be.
 func (c *Client) IsSlow(t int64) bool {
 	topology := c.cfg.Control.Topology()
@@ -119,9 +116,7 @@ func (c *Client) wrap(trip *Trip, number int, known cluster.Cut) *parcel {
 	if trip.by.Epoch == 0 { // a restore is fenced by its epoch
 		p.Header.Gateway = c.cfg.Net.Self()
 	}
-	if p.Part = part.Data; !c.cfg.Control.Topology().Has(cluster.Version5) {
-		p.Part = batch.Untyped(part.Data)
-	}
+	p.Part = part.Data
 	return p
 }
 

@@ -36,8 +36,6 @@ type Cluster interface {
 	Send(ctx context.Context, trip *Trip)
 	// UntilTick returns the time until all gateways next send what is in no hurry.
 	UntilTick() time.Duration
-	// Joins reports whether a part may hold several posts.
-	Joins() bool
 	// IsSlow reports whether the check of a point at some time may take seconds.
 	IsSlow(t int64) bool
 	// NearPresent returns the times outside which a point may have its whole part held back, or refused.

@@ -113,9 +113,6 @@ func (r *replacement) begin(ctx context.Context) (err error) {
 	if r.cfg.Control.Topology().Standby != nil {
 		return cluster.StandbyRefusal(cluster.BadRequest)
 	}
-	if !r.cfg.Control.Topology().Has(cluster.Version5) {
-		return cluster.Errorf(cluster.BadRequest, "points can be replaced once the upgrade is complete: see `shardline admin upgrade`")
-	}
 	topology := r.cfg.Control.Topology()
 	if r.homes = topology.HomesAt(len(r.cut)); r.homes.Placed != nil {
 		r.homes = topology.Homes()

@@ -204,7 +204,7 @@ func (r *replacement) requests() []*home.ReplaceRequest {
 		requests[group].Spans = append(requests[group].Spans, span)
 	}
 	requests = slices.DeleteFunc(requests, func(req *home.ReplaceRequest) bool { return req == nil })
-	if r.ID != "" && r.cfg.Control.Topology().Has(cluster.Version6) {
+	if r.ID != "" {
 		for _, req := range requests {
 			req.Once = receiptFor(r.ID, req.Spans)
 		}

@@ -33,7 +33,6 @@ func (store leaders) Send(ctx context.Context, trip *Trip) {
 }
 
 func (leaders) UntilTick() time.Duration { return tick - time.Duration(time.Now().UnixNano())%tick }
-func (leaders) Joins() bool              { return true }
 func (leaders) IsSlow(t int64) bool      { return t < 0 }
 func (leaders) OnOutage(func())          {}
 

@@ -159,25 +159,19 @@ func (l *Line) prepare(posts []*Post) *journey {
 		}
 		return j
 	}
-	together := len(posts)
-	if !j.way.Joins() {
-		together = 1
+	ld := &load{posts: posts, builder: posts[0].Builder}
+	if ld.builder == nil {
+		ld.builder, ld.borrowed = l.Borrow(), true
 	}
-	for joined := range slices.Chunk(posts, together) {
-		ld := &load{posts: joined, builder: joined[0].Builder}
-		if ld.builder == nil {
-			ld.builder, ld.borrowed = l.Borrow(), true
-		}
-		ended, apart := ld.build(j.way, j.homes)
-		if j.loads = append(j.loads, ld); len(ended) > 0 {
-			l.settle(j.way, ended)
-		}
-		for _, p := range apart {
-			if p.slow {
-				l.changeLane(p)
-			} else {
-				l.sendAlone(p)
-			}
+	ended, apart := ld.build(j.way, j.homes)
+	if j.loads = append(j.loads, ld); len(ended) > 0 {
+		l.settle(j.way, ended)
+	}
+	for _, p := range apart {
+		if p.slow {
+			l.changeLane(p)
+		} else {
+			l.sendAlone(p)
 		}
 	}
 	return j

@@ -21,7 +21,7 @@ const (
 
 // OldestVersion is the oldest cluster version at which this build works beside older releases. It takes all that came
 // up to it for granted, and raises an older cluster to it at once.
-const OldestVersion = Version4
+const OldestVersion = Version6
 
 // LeastPeer returns the version that another process must know, to share a cluster at v with this build.
 func (v Version) LeastPeer() Version {

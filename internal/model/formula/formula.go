@@ -31,11 +31,6 @@ func OfInput(place int) Formula { return Formula{{Op: Input, Number: float64(pla
 // Names reports whether the formula uses an input.
 func (f Formula) Names(input int) bool { return slices.Contains(f, OfInput(input)[0]) }
 
-// HasBitwise reports whether the formula uses &, | or ^.
-func (f Formula) HasBitwise() bool {
-	return slices.ContainsFunc(f, func(s Step) bool { return s.Op == "&" || s.Op == "|" || s.Op == "^" })
-}
-
 // Valid reports whether the formula makes one column from so many inputs.
 func (f Formula) Valid(inputs int) bool {
 	depth := 0

@@ -48,7 +48,6 @@ func (a absent) Send(ctx context.Context, trip *write.Trip) {
 }
 
 func (absent) UntilTick() time.Duration { return 0 }
-func (absent) Joins() bool              { return false }
 func (absent) IsSlow(int64) bool        { return false }
 func (absent) OnOutage(func())          {}
 

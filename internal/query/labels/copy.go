@@ -38,10 +38,6 @@ var listsMethod = rpc.NewMethod[listsRequest, listsReply]("query.Lists")
 
 // RefreshFromScouts is Refresh in a few calls. A rush makes all gateways busy at once, and they must not each connect to every group.
 func (d *Directory) RefreshFromScouts(labeled cluster.Cut, scouts []cluster.NodeID) {
-	if t := d.cfg.Topology(); !t.Has(cluster.Version5) {
-		d.Refresh(labeled, d.replicas(t))
-		return
-	}
 	if slices.Contains(scouts, d.cfg.Net.Self()) {
 		d.RefreshAsScout(labeled)
 		return

@@ -94,3 +94,18 @@ func (p *SeriesPlan) Replace(line []byte) {
 	raw, slices := p.Size()
 	*p = SeriesPlan{ID: p.ID, Series: p.Series, Drawn: Drawn{line, raw, slices}}
 }
+
+func aggregationOf(a *chart.Aggregation) *Aggregation {
+	if a == nil {
+		return nil
+	}
+	return &Aggregation{uint8(a.Functions), a.Every, a.Offset, a.Edges, false}
+}
+
+func (a *Aggregation) model() *chart.Aggregation {
+	if a == nil {
+		return nil
+	}
+	windows := chart.Windows{Every: a.Every, Offset: a.Offset, Edges: a.Edges}
+	return &chart.Aggregation{Windows: windows, Functions: chart.Functions(a.Functions)}
+}

@@ -34,8 +34,7 @@ type FoldRequest struct {
 	Timeout    time.Duration
 	KeepSealed bool
 	Kinds      uint8 // a series.Kinds
-	// Lean allows Quote.Apart, Quote.Folded, SameDevice and rounded cells. A gateway of cluster version 4 knows none of them.
-	Lean bool
+	Lean       bool  // always set, for release 0.6.1
 }
 
 // FoldSpec is a fold.Spec.
@@ -49,7 +48,7 @@ type FoldSpec struct {
 	BinsOf          string
 	BinWidth        float64
 	Untimed         bool
-	ExactIncrease   bool
+	ExactIncrease   bool // both are always set, for release 0.6.1
 	DecimalEdges    bool
 }
 
@@ -193,7 +192,7 @@ func GroupHash(group series.Series) uint64 {
 func FoldSpecOf(s *fold.Spec) FoldSpec {
 	out := FoldSpec{Every: s.Every, Offset: s.Offset, Edges: s.Edges, By: s.By, Fields: s.Fields, Apart: s.Apart, Where: termsOf(s.Where)}
 	out.Previous, out.BinsOf, out.BinWidth, out.Untimed = s.Previous, s.Bins.Of, s.Bins.Width, s.Untimed
-	out.ExactIncrease, out.DecimalEdges = s.ExactIncrease, s.DecimalEdges
+	out.ExactIncrease, out.DecimalEdges = true, true
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, foldTerm{string(r.Op), r.Arg})
 	}
@@ -206,7 +205,6 @@ func FoldSpecOf(s *fold.Spec) FoldSpec {
 // Plan undoes FoldSpecOf.
 func (s *FoldSpec) Plan() (*fold.Plan, error) {
 	out := &fold.Spec{Windows: chart.Windows{Every: s.Every, Offset: s.Offset, Edges: s.Edges}, By: s.By, Fields: s.Fields, Apart: s.Apart, Untimed: s.Untimed}
-	out.ExactIncrease, out.DecimalEdges = s.ExactIncrease, s.DecimalEdges
 	out.Where, out.Previous, out.Bins = formulaOf(s.Where), s.Previous, chart.Bins{Of: s.BinsOf, Width: s.BinWidth}
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, fold.Reducer{Op: fold.Op(r.Op), Arg: r.Number})

@@ -42,7 +42,7 @@ type Ticket struct {
 	Class  uint8
 	Age    time.Duration
 	Twins  map[string]float64 // see state.Selection
-	Masks  bool               // likewise
+	Masks  bool               // always set, for release 0.6.1
 	// Spare, if not zero, is how many points the call may fetch back from a seal's files. Past that it is cluster.Overtaken.
 	Spare int64
 	Tab   Tab
@@ -55,7 +55,7 @@ type Tab struct {
 	Credit  int64
 }
 
-// CreditMethod asks a gateway to raise a Tab to at least the given credit. It needs cluster.Version6.
+// CreditMethod asks a gateway to raise a Tab to at least the given credit.
 var CreditMethod = rpc.NewMethod[Tab, Tab]("query.Credit")
 
 // Spec is a stitch.Spec.
@@ -110,7 +110,7 @@ type ResolveRequest struct {
 	Timeout time.Duration
 	Scan    *ScanAsk
 	Kinds   uint8 // a series.Kinds
-	// Strings, if not nil, asks for GroupPlan.Strings in place of plans. It needs cluster.Version5.
+	// Strings, if not nil, asks for GroupPlan.Strings in place of plans.
 	Strings *manifest.Wanted
 }
 
@@ -145,7 +145,7 @@ type GroupPlan struct {
 	Files  []cluster.FileRef
 	Series []SeriesPlan    // left out when the bill alone is over budget
 	Names  []series.Series // of a listing, in place of Series
-	Packed []byte          `msg:",zerocopy"` // of an aggregate, in place of Series: see PlanPacker
+	Packed []byte          `msg:",zerocopy"` // unused
 	// Late counts the unsealed points that do not travel, and lie in runs that some replica would have to fetch.
 	Late       int64
 	KeptSealed bool // that of the home.Reading

@@ -10,7 +10,7 @@ import (
 
 //msgp:vartuple ScanAsk ScanRequest ScanProgram ScanTest scanInput ScanSource ScanTask ScanFeed ScanCarry Scanned
 
-// ScanMethod takes a ScanRequest, and has a Scanned for each task. Nodes have it from cluster.Version5 on.
+// ScanMethod takes a ScanRequest, and has a Scanned for each task.
 const ScanMethod = "query.Scan"
 
 // ScanAsk marks a ResolveRequest whose plans are for a scan.

@@ -33,8 +33,7 @@ type loan struct {
 }
 
 func (w *Worker) mayBorrow(l *loan) bool {
-	return l.bytes <= longestLoan && w.cfg.Topology().Has(cluster.Version5) && !slices.Contains(l.file.Holders, w.cfg.Net.Self()) &&
-		!l.file.Offloaded()
+	return l.bytes <= longestLoan && !slices.Contains(l.file.Holders, w.cfg.Net.Self()) && !l.file.Offloaded()
 }
 
 // borrow gives the drawings of one call those of their runs that come in time.

@@ -37,7 +37,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	defer func() { d.release() }()
 	var lines drawings
 	d.spec, d.req, d.bytes = req.Spec.Stitch(), &req, 0
-	d.stored.begin(d.spec, w.sidesFor(d.spec))
+	d.stored.begin(d.spec, w.cfg.Sides)
 	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
 	sel.Kinds, sel.Strings, sel.Drawn = (*series.Kinds)(&req.Kinds), req.Strings, req.Draw != 0
 	if d.spec.Method != "" {
@@ -79,7 +79,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			return nil
 		}
 		ask, sel := &req.Groups[i], sel
-		sel.Exact, sel.Since, sel.KeepSealed = ask.Exact, ask.Since, req.KeepSealed && (ask.Since == 0 || sel.Masks)
+		sel.Exact, sel.Since, sel.KeepSealed = ask.Exact, ask.Since, req.KeepSealed
 		sel.Generation = ask.Generation
 		if req.Names > 0 {
 			results[i], err = w.list(ctx, matching, &req, ask, &sel)
@@ -111,8 +111,6 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 				results[i].Err = cluster.AsError(err)
 			case req.Strings != nil:
 				results[i].Data = wire.Encode(&wire.GroupPlan{Strings: reading.Strings, Bill: wire.Bill{Series: int64(min(1, len(reading.Strings)))}})
-			case d.spec.Aggregation != nil:
-				results[i].Data = d.describePacked(&found)
 			default:
 				d.describe(&found, ask.Heads)
 				if req.Draw == 0 || !found.whole() || ask.Since != 0 || !d.spec.MayDraw() {
@@ -323,7 +321,7 @@ func (d *describer) someReplicaLacks(runs []uint32) bool {
 
 // sealedApart reports whether a series' few runs are all on the same nodes, none of which has its head.
 func (d *describer) sealedApart(view *home.View) bool {
-	if len(view.Runs) == 0 || len(view.Runs) > 16 || d.spec.Method == chart.M4 || d.spec.Aggregation != nil {
+	if len(view.Runs) == 0 || len(view.Runs) > 16 || d.spec.Method == chart.M4 {
 		return false
 	}
 	holders := view.Runs[0].File.Holders

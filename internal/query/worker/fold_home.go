@@ -53,7 +53,7 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 	if err := w.awaitIndex(patience, wire.GroupAt{Group: ask.Group, Index: ask.Index, Layout: ask.Layout}); err != nil {
 		return nil, err
 	}
-	apart := t.Lean && t.plan.Apart
+	apart := t.plan.Apart
 	t.dry = t.Quote && (!apart || !t.plan.Stored() || !t.spec.Aggregation.OnlyEnds()) // ends take no longer to fold than to price
 	err := t.run(func() error {
 		if err := h.list(sel); err != nil {
@@ -72,7 +72,7 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 	if err != nil || t.dry {
 		return wire.Encode(&h.quote), err
 	}
-	for i := len(t.out.Groups) - 1; t.Lean && i > 0; i-- {
+	for i := len(t.out.Groups) - 1; i > 0; i-- {
 		if t.out.Groups[i].Device == t.out.Groups[i-1].Device {
 			t.out.Groups[i].Device = wire.SameDevice
 		}
@@ -205,7 +205,7 @@ func (h *homeFold) addAll(lone []uint64) error {
 	}
 	for i, name := range h.out.Groups {
 		var hash uint64
-		if h.kind.lone = h.Lean && h.plan.Apart; !h.kind.lone {
+		if h.kind.lone = h.plan.Apart; !h.kind.lone {
 			hash = wire.GroupHash(name)
 			_, h.kind.lone = slices.BinarySearch(lone, hash)
 		}
@@ -221,12 +221,12 @@ func (h *homeFold) addAll(lone []uint64) error {
 		if h.here.Stretches > 0 {
 			size.Add(h.plan.Sheet(h.here))
 		}
-		if size.Stretches > 0 && h.Lean && h.plan.Apart {
+		if size.Stretches > 0 && h.plan.Apart {
 			(*fold.Price)(&h.quote.Apart).Add(h.plan, size, true)
 		} else if size.Stretches > 0 {
 			h.quote.Groups = append(h.quote.Groups, wire.QuotedGroup{Hash: hash, Series: int64(next - first), Size: wire.FoldSize(size)})
 		}
-		if h.Lean && i > 0 && name.Device == h.out.Groups[i-1].Device {
+		if i > 0 && name.Device == h.out.Groups[i-1].Device {
 			name.Device = wire.SameDevice
 		}
 		if err := h.charge(len(name.Name) + len(name.Device)); err != nil {

@@ -42,14 +42,6 @@ func (s *storedRuns) begin(spec *stitch.Spec, sides Sides) {
 	s.sides, s.level, s.window = sides, level, 0
 }
 
-// sidesFor returns nil for a level that the gateway may not know.
-func (w *Worker) sidesFor(spec *stitch.Spec) Sides {
-	if level, _ := spec.Level(); level.Wide() && !w.cfg.Topology().Has(cluster.Version5) {
-		return nil
-	}
-	return w.cfg.Sides
-}
-
 func (s *storedRuns) has(run *home.Run) bool {
 	if s.sides == nil || !s.sides.Rule().Has(s.level, run.Count, run.First, run.Last) {
 		return false

@@ -46,7 +46,7 @@ func (w *Worker) turnOf(ctx context.Context, t wire.Ticket) *turn {
 
 // prepare gives a selection what all of the query's reads have in common.
 func (t *turn) prepare(sel *home.Selection) {
-	sel.Masks = t.ticket.Masks
+	sel.Masks = true
 	if t.ticket.Spare > 0 {
 		sel.Spare = &t.spare
 	}

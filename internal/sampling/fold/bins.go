@@ -2,7 +2,6 @@ package fold
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -39,9 +38,6 @@ func (b *Binner) Add(f *Folder, t []int64, v, by []float64) error {
 		number, ok := b.edges.binOf(x)
 		if !ok {
 			return cluster.Errorf(cluster.BadRequest, "bins.width: %q has the value %g, whose bin would be beyond 64 bits", f.plan.Bins.Of, x)
-		}
-		if !f.plan.DecimalEdges && float64(number) != math.Floor(x/b.edges.width) {
-			return cluster.Errorf(cluster.BadRequest, "bins: nodes of 0.6.0 would put the value %g of %q in the wrong bin: ask an upgraded node", x, f.plan.Bins.Of)
 		}
 		to := b.recent[number&(mostBins-1)]
 		if to == nil || to.T != number {

@@ -148,7 +148,7 @@ func (c *cell) addStep(p *Plan, a, b chart.Point) {
 
 // countRise counts a step unless it falls, and adds it to some terms of the area.
 func (c *cell) countRise(p *Plan, terms []float64, from, to float64) []float64 {
-	rounds := !p.ExactIncrease || p.area == Rises
+	rounds := p.area == Rises
 	if to < from || rounds && to-from > math.MaxFloat64 {
 		return terms
 	}

@@ -5,24 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/sampling/reference"
 )
-
-func TestAnOlderGatewayGetsOnlyTheBinsThatItsRuleHasRight(t *testing.T) {
-	plan, err := NewPlan(&Spec{Reducers: ReducersOf(chart.SetOf(chart.Count)), Bins: chart.Bins{Of: "wind", Width: 0.1}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for x, right := range map[float64]bool{5.5: true, 5.6: false} {
-		f := new(Folder)
-		f.Reset(plan)
-		if err := new(Binner).Add(f, []int64{0}, []float64{1}, []float64{x}); (err == nil) != right {
-			t.Errorf("%v gave %v", x, err)
-		}
-	}
-}
 
 func TestBinsEqualReferenceAroundEdges(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
@@ -31,7 +15,7 @@ func TestBinsEqualReferenceAroundEdges(t *testing.T) {
 		widths = append(widths, float64(1+rng.Int64N(1<<rng.IntN(53)))/math.Pow10(rng.IntN(26)))
 	}
 	for _, width := range widths {
-		e, older := newEdges(width), BinFormula(formula.OfInput(0), width)
+		e := newEdges(width)
 		for range 40 {
 			k := int64(rng.Uint64()) >> (2 + rng.IntN(62))
 			edge := reference.Edge(k, width)
@@ -42,11 +26,6 @@ func TestBinsEqualReferenceAroundEdges(t *testing.T) {
 				want := reference.Bin(x, width)
 				if got, ok := e.binOf(x); !ok || got != want {
 					t.Fatalf("%v is in bin %d of width %v (%t), want %d", x, got, width, ok, want)
-				}
-				got := new(formula.Evaluator).Append(nil, older, [][]float64{{x}}, 1)[0]
-				mayRefuse := max(k, -k) >= 1<<25 || width < 1e-270 || width > 1e270 || width == 1e23 // which is halfway between two floats
-				if math.IsNaN(got) && !mayRefuse || !math.IsNaN(got) && int64(got) != want {
-					t.Fatalf("the formula puts %v in bin %v of width %v, want %d", x, got, width, want)
 				}
 			}
 		}

@@ -89,7 +89,7 @@ func TestAGroupsIncreaseIsTheExactSumOfItsSeriesOwnRises(t *testing.T) {
 				}
 			}
 		}
-		got := local(t, fold.Spec{Reducers: []fold.Reducer{{Op: fold.Increase}}, ExactIncrease: true}, all...)[0].Columns[0][0].V
+		got := local(t, fold.Spec{Reducers: []fold.Reducer{{Op: fold.Increase}}}, all...)[0].Columns[0][0].V
 		if sum, _ := want.Float64(); got != sum {
 			t.Errorf("seed %d, %d series: got %v, want %v", seed, len(all), got, sum)
 		}

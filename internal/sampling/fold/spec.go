@@ -86,13 +86,8 @@ type Spec struct {
 	// With Previous, a window comes if a value holds in it, and means over time are those of the held values.
 	chart.Holding
 	Bins chart.Bins // in place of Windows
-	// Untimed says that the time of a Percentile is not needed, so that only bare values travel. It needs cluster.Version5.
+	// Untimed says that the time of a Percentile is not needed, so that only bare values travel.
 	Untimed bool
-	// ExactIncrease says that an Increase rounds only its sum, and not each rise. It needs cluster.Version6.
-	ExactIncrease bool
-	// DecimalEdges needs cluster.Version6. Without it other nodes may go by floor(value / width), so a value for which that is
-	// wrong is refused. See BinFormula.
-	DecimalEdges bool
 }
 
 // Request asks for the folds of a Scope.
@@ -232,11 +227,6 @@ func (p *Plan) Binned() bool { return p.Bins.Of != "" }
 
 // TakesPoints reports whether any result is about points, and not only about the values that hold.
 func (p *Plan) TakesPoints() bool { return p.Reducers[0].Op != Durations }
-
-// IsNew reports whether the plan needs cluster.Version5, even if nothing is scanned.
-func (p *Plan) IsNew() bool {
-	return p.rises() || p.Where.HasBitwise() || slices.ContainsFunc(p.Reducers, func(r Reducer) bool { return percents[r.Op] > 0 })
-}
 
 // rises reports whether a cell's area is a sum of rises, and its span their number.
 func (p *Plan) rises() bool { return p.area == Increase || p.area == Rises }

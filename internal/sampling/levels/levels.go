@@ -85,7 +85,7 @@ func (l Level) Step() int64 { return steps[named[l].step] * int64(time.Minute) }
 // As returns the level of another kind that has the same step.
 func (l Level) As(kind Kind) Level { return levelOf(kind, int(named[l].step)) }
 
-// Wide reports whether the step is over a day. Release 0.5.0 knows no such level.
+// Wide reports whether the step is over a day.
 func (l Level) Wide() bool { return named[l].step >= narrowSteps }
 
 // Page returns the number of the page that has a time.

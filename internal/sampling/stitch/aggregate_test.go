@@ -1,7 +1,6 @@
 package stitch
 
 import (
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -35,65 +34,15 @@ func TestAggregatesOfLongRunsEqualReference(t *testing.T) {
 			w := Worker{spec: &Spec{Start: req.Start, End: req.End, Aggregation: &of}}
 			w.Part.Reset([]slice.Run{run}, nil, nil, req.Start, req.End-1)
 			got := chart.Aggregates{Functions: of.Functions}
-			err := readWindows(&got.Table, &of, w.aggregate(nil))
+			w.EachWindow(w.spec, func(window *chart.Window, total *exact.Total, _ bool) {
+				window.T = max(window.T, req.Start)
+				window.Results[chart.Sum].V, window.Results[chart.Mean].V = total.Quotient(1), total.Quotient(window.Count)
+				got.Append(of.Functions, window)
+			})
 			want := reference.Aggregate(times, values, req.Start, req.End, of.Every)
-			if err != nil || w.Part.Err() != nil || !awkward.SameWindows(&got, chart.Row{To: int32(len(got.T))}, want) {
-				t.Fatalf("seed %d: %+v in [%d, %d) is wrong: %v, %v", seed, of, req.Start, req.End, err, w.Part.Err())
+			if w.Part.Err() != nil || !awkward.SameWindows(&got, chart.Row{To: int32(len(got.T))}, want) {
+				t.Fatalf("seed %d: %+v in [%d, %d) is wrong: %v", seed, of, req.Start, req.End, w.Part.Err())
 			}
 		}
 	}
-}
-
-// readWindows does with the answers of a series' pieces what a gateway of cluster version 4 does.
-func readWindows(table *chart.Table, of *chart.Aggregation, answers ...[]byte) error {
-	var (
-		open, next  chart.Window
-		total, part exact.Total
-		unrounded   bool // open has a total
-	)
-	closeWindow := func() {
-		if open.Count == 0 {
-			return
-		}
-		if unrounded {
-			round(&open, of.Functions, &total)
-		}
-		table.Append(of.Functions, &open)
-	}
-	for _, answer := range answers {
-		r := read(answer)
-		for len(r.Rest) > 0 {
-			hasTotal := r.window(&next, &part, of.Functions)
-			if open.Count > 0 && next.T == open.T {
-				open.Merge(&next)
-				total.Merge(&part)
-				continue
-			}
-			closeWindow()
-			open, unrounded = next, hasTotal
-			if hasTotal {
-				total = part
-			}
-		}
-		if r.Bad {
-			return errMalformed
-		}
-	}
-	closeWindow()
-	return nil
-}
-
-func (r *reader) window(w *chart.Window, total *exact.Total, functions chart.Functions) (hasTotal bool) {
-	w.T, w.Count, hasTotal = r.time(), r.int64(), r.flag()
-	if hasTotal {
-		r.Resume(total.Decode(r.Rest))
-	}
-	for f := range functions.All() {
-		if f.Selects() {
-			w.Results[f] = chart.Point(r.point())
-		} else if f != chart.Count && !hasTotal {
-			w.Results[f].V = math.Float64frombits(uint64(r.time()))
-		}
-	}
-	return hasTotal
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/levels"
@@ -379,8 +380,8 @@ func FuzzLevels(f *testing.F) {
 		if times, _ = levels.Columns(times, values, uint64(level.Step())); !slices.IsSorted(times) {
 			t.Fatal("the columns are out of order")
 		}
-		spec := &Spec{Start: first, End: last + 1, Aggregation: &chart.Aggregation{Functions: chart.AllFunctions}}
-		_ = new(storedScratch).aggregate(spec, level, &storedRun{first: first, last: last, pages: [2]levels.Pages{levels.AppendPage(levels.AppendPage(nil, one), nil), pages}})
+		run := &storedRun{first: first, last: last, pages: [2]levels.Pages{levels.AppendPage(levels.AppendPage(nil, one), nil), pages}}
+		_ = new(storedScratch).eachWindow(&chart.Aggregation{Functions: chart.AllFunctions}, level, run, func(*chart.Window, *exact.Total, bool) {})
 	})
 }
 

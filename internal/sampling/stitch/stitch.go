@@ -99,15 +99,15 @@ type Round struct {
 
 // The first byte of a question.
 const (
-	opChart     byte = iota // sample the piece as if it were the series
-	opRaw                   // send a run of raw points
-	opCount                 // count the points
-	opSurvey                // sum the first two buckets
-	opWalk                  // pick from each bucket
-	opGaps                  // find the gaps
-	opFront                 // sample the start of the series, for a refresh
-	opAggregate             // sum up each window
-	opSketch                // survey, and walk as far as that needs no other piece
+	opChart  byte = iota // sample the piece as if it were the series
+	opRaw                // send a run of raw points
+	opCount              // count the points
+	opSurvey             // sum the first two buckets
+	opWalk               // pick from each bucket
+	opGaps               // find the gaps
+	opFront              // sample the start of the series, for a refresh
+	_                    // no longer asked
+	opSketch             // survey, and walk as far as that needs no other piece
 )
 
 // begin returns the start of a question, to be extended and passed to add.

@@ -49,8 +49,6 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 		dst, err = w.sketch(dst, r.place(), r.int())
 	case opWalk:
 		dst, err = w.walkFromStarts(dst, r)
-	case opAggregate:
-		dst = w.aggregate(dst)
 	case opGaps:
 		dst = w.gaps(dst, r.int())
 	case opFront:

@@ -47,7 +47,7 @@ const (
 )
 
 // AnswerStored appends the answer to a Stored step. For each run that says whether its level was found whole, and then
-// has the level's pages, an aggregate's windows, or the run's few points. Runs that would take more than the question allows count as not found.
+// has the level's pages, or the run's few points. Runs that would take more than the question allows count as not found.
 func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source PageSource) ([]byte, error) {
 	s, r := &w.stored, read(question)
 	level, limit := levels.Level(min(r.int(), int(levels.Raw))), r.int()+len(dst)
@@ -55,26 +55,18 @@ func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source Pa
 	for len(r.Rest) > 0 {
 		s.add(r.time(), r.time())
 	}
-	of, first := spec.Aggregation, level
-	if own, ok := spec.Level(); ok && of == nil && level == levels.Raw {
+	first := level
+	if own, ok := spec.Level(); ok && level == levels.Raw {
 		level = own
 	}
 	if r.Bad || len(s.runs) == 0 || level >= levels.NumLevels {
 		return dst, errMalformed
 	}
-	if of == nil {
-		s.collectChart(first, level, source)
-	} else {
-		s.collectFor(of, level, source)
-	}
+	s.collectChart(first, level, source)
 	for i := range s.runs {
 		run := &s.runs[i]
 		data, found, has := []byte(run.pages[0]), run.found(), hasLevel
-		switch {
-		case of != nil && found:
-			found = s.aggregate(spec, level, run) == nil
-			data = s.data
-		case of == nil && run.isRaw():
+		if run.isRaw() {
 			w.times, w.values = w.times[:0], w.values[:0]
 			if found, has = w.addRaw(run), hasPoints; found {
 				kept := spec.enough(w.times, w.values)
@@ -82,7 +74,7 @@ func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source Pa
 				data = s.data
 			}
 		}
-		if !found || of == nil && len(dst)+len(data) > limit {
+		if !found || len(dst)+len(data) > limit {
 			has, data = hasNothing, nil
 		}
 		dst = append(appendInts(dst, has, len(data)), data...)

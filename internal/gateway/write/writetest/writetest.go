@@ -28,9 +28,6 @@ func (s Store) Send(_ context.Context, trip *write.Trip) {
 // UntilTick implements write.Cluster.
 func (Store) UntilTick() time.Duration { return 0 }
 
-// Joins implements write.Cluster.
-func (Store) Joins() bool { return true }
-
 // IsSlow implements write.Cluster.
 func (Store) IsSlow(int64) bool { return false }
 

@@ -4,43 +4,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/storage/home"
 )
-
-// describePacked returns the encoded GroupPlan of an aggregate.
-func (d *describer) describePacked(found *groupViews) []byte {
-	of, plan := d.spec.Aggregation, wire.GroupPlan{Layout: found.Layout}
-	clear(d.files)
-	d.plan.Files, d.plan.Late, d.travel = d.plan.Files[:0], 0, d.req.Travel
-	var packer wire.PlanPacker
-	var ends endPicker
-	for shared := range found.each {
-		view := *shared
-		if of.OnlyEnds() {
-			ends.keep(&view, of.Functions, d.spec.Last())
-			d.travel = len(view.T)
-		}
-		d.plan.Series, d.segments, d.runs = d.plan.Series[:0], d.segments[:0], d.runs[:0]
-		d.add(&view)
-		if len(d.plan.Series) == 0 {
-			continue
-		}
-		var bill wire.Bill
-		plan.Packed, bill = packer.Append(plan.Packed, &d.plan.Series[0], of)
-		plan.Bill.Add(bill)
-		d.bytes += bill.Bytes
-		if d.bytes > chart.BudgetBytes {
-			plan.Packed = plan.Packed[:0]
-		}
-	}
-	plan.KeptSealed = found.KeptSealed
-	if d.bytes <= chart.BudgetBytes {
-		plan.Files, plan.Late = d.plan.Files, d.plan.Late
-	}
-	data, _ := plan.MarshalMsg(nil) // cannot fail
-	return data
-}
 
 // endPicker cuts views down to what may hold their first or last point. It is reused from one to the next.
 type endPicker struct {
