@@ -98,7 +98,7 @@ Examples:
 }
 
 type backupCreateCommand struct {
-	Recheck  bool `env:"-" help:"Also read the files that the store has already, and replace those that are damaged."`
+	Recheck  bool `env:"-" help:"Read all the files that the store has already, and not only those that are due. Replace any that is damaged."`
 	TakeOver bool `env:"-" help:"Become the store's owner, in place of a copy of this cluster, which then loses it. Also for a cluster or store that was put back to an earlier state."`
 }
 

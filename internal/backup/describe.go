@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -97,7 +98,7 @@ func (d *describer) find(ctx context.Context, blob archive.Blob) (named archive.
 		return d.stored.FindAll(blob)
 	}
 	named, has := d.stored.Find(ctx, blob)
-	if has && (d.req.Began == 0 || !d.stored.Doubts(blob, named, d.req.Began)) {
+	if has && (d.req.Began == 0 || !d.stored.Doubts(blob, named, d.req.Began, time.Unix(0, d.req.Taken))) {
 		return named, nil
 	}
 	return named, []archive.Upload{named}

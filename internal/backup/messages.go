@@ -48,6 +48,7 @@ type describeRequest struct {
 	Others     []string // the backups that a recheck mends too
 	Generation uint64   // of the snapshot
 	Began      int64    // an archive.Catalogue.Time; zero from a node that would upload again all that is in doubt
+	Taken      int64    // the archive.Backup's, in Unix nanoseconds; zero from release 0.6.1, which scrubs nothing
 }
 
 // object is a slice file in the store.

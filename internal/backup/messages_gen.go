@@ -162,8 +162,8 @@ func (z *describeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -181,6 +181,7 @@ func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendInt64(o, z.Began)
+	o = msgp.AppendInt64(o, z.Taken)
 	return
 }
 
@@ -294,6 +295,14 @@ func (z *describeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Taken, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Taken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -312,7 +321,7 @@ func (z *describeRequest) Msgsize() (s int) {
 	for za0001 := range z.Others {
 		s += msgp.StringPrefixSize + len(z.Others[za0001])
 	}
-	s += msgp.Uint64Size + msgp.Int64Size
+	s += msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

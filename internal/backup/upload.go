@@ -22,6 +22,7 @@ type uploads struct {
 	cut cluster.Cut
 
 	generation uint64 // of the cut
+	taken      time.Time
 
 	entries []archive.Group
 
@@ -77,7 +78,7 @@ func (u *uploads) run(ctx context.Context) error {
 }
 
 func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
-	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others, u.generation, u.began.Time})
+	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others, u.generation, u.began.Time, u.taken.UnixNano()})
 	if err != nil {
 		return err
 	}

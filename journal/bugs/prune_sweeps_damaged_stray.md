@@ -1,16 +1,16 @@
-# A prune deletes the files of a damaged backup that the catalogue lacks
+# A prune deleted the files of a damaged backup that the catalogue lacked
 
-State: open
+State: fixed
 
 **Found by** a model that read the code.
 
 **How it showed.** Two real clusters shared a store. The catalogue that added the second one's latest backup was emptied, and a bit of that backup's image was flipped. The first cluster then dropped the second's earlier backup with `prune --backup`.
-That also deleted the slice that only the latest had, in both runs. With a sound image, it stayed.
+That also deleted the slice that only the latest had, so a sound copy of the image no longer mended it.
 
-**Cause.** `spareStrays` keeps the files that a stray's images name, and passes over an image that it cannot read. That backup cannot be restored as it is, but now a sound copy of its image no longer mends it.
+**Cause.** Strays had a check of their own, which passed over an image that it could not read.
 
-**Fix.** None was built. Sparing all of that cluster's files would block each prune of them, and no command drops such a stray.
+**Fix.** Strays go through the check of the backups that stay, so the prune is refused. `prune --backup` can now name a stray. That always ends the prune generation, since the stray may be on its way into the catalogue.
 
-**Tests.** `TestAPruneSparesTheFilesOfAStrayWithADamagedImage` is expected to fail.
+**Tests.** `TestAPruneSparesTheFilesOfAStrayWithADamagedImage`, and the others in its file.
 
-**Cost.** None.
+**Cost.** A damaged stray holds up the prunes of its cluster's files until it is mended or dropped.

@@ -12,7 +12,7 @@ mutant backup-generation backup/archive/catalogue.go 'c.Generation(clusterID) ==
 mutant backup-base backup/archive/catalogue.go '(base == "" || c.Has(base))' 'true' $archive
 mutant backup-blank backup/archive/catalogue.go 'ledger.Hex(clusterID)], c.Head.Blank)' 'ledger.Hex(clusterID)], 0)' $archive
 mutant backup-dead backup/archive/inventory.go 'of.generation() == upload.generation()' 'of.generation() <= upload.generation()' $archive
-mutant backup-unlisted backup/archive/archive.go 'return b.Copy(ctx, in, io.Discard)' 'return &Damage{b.Key, isMissing}' $archive
+mutant backup-unlisted backup/archive/listing.go 'return b.Copy(ctx, in, io.Discard)' 'return &Damage{b.Key, isMissing}' $archive
 mutant backup-dropped backup/archive/prune.go 'next.Dropped = append(next.Dropped, b.ID)' '' $archive
 mutant prune-second-blank backup/archive/prune.go '_, err = p.Owner.AppendBlank(ctx, head)' '_ = head' $archive
 mutant prune-may-delete backup/archive/prune.go 'backupDir+"/absent"); err != nil' 'backupDir+"/absent"); err != nil && false' $archive
@@ -32,7 +32,7 @@ mutant backup-of-a-copy backup/choose.go ' && c.Head.Admits(name, t)' '' ./inter
 mutant backup-names backup/archive/place.go 'named && c.Head' 'false && named && c.Head' ./internal/e2e -run BehindItsNamesKeepsItsBackups
 mutant backup-stored-twice backup/archive/archive.go 'b.Copy(ctx, to, io.Discard) == nil' 'false' $archive
 mutant backup-remembered backup/owner.go '!b.Remembered ||' 'b != nil ||' ./internal/backup -run FromBeforeTheUpgrade
-mutant backup-emptied backup/archive/archive.go 'has && listed.Size == b.Size' 'has && listed.Size == b.Size || listed.Size == 0' $archive
+mutant backup-emptied backup/archive/listing.go 'has && listed.Size == b.Size' 'has && listed.Size == b.Size || listed.Size == 0' $archive
 mutant prune-successor backup/archive/plan.go 'users[file.Key] < len(outdated)' 'false' $archive
 mutant prune-past-refusal backup/archive/prune.go 'case !cluster.Is(err, cluster.BadRequest):' 'case err != nil:' $archive
 mutant backup-order backup/archive/order.go 'b.Snapshot >= other.Snapshot' 'true' ./internal/sim/promises -run OverlappingBackups
@@ -43,9 +43,9 @@ mutant backup-shares-changed backup/archive/inventory.go 'o.Modified.UnixNano() 
 mutant backup-shares-leftover backup/archive/inventory.go 'return !v.ofBase[key] || clockWentBack ||' 'return clockWentBack || v.ofBase[key] &&' ./internal/sim/promises -run MendsTheChangedLeftovers
 mutant backup-reads-once backup/describe.go '= named, d.req.Began' '= named, 0' ./internal/sim/promises -run ReadEachUploadBackOnce
 mutant remains-alive backup/archive/remains.go '!c.hasEnded(clusterID, upload) ||' '' ./internal/backup/archive -run StrandsNoFile
-mutant remains-left backup/archive/plan.go 'p.resume(ctx, policy.Backup)' 'NoSuchBackup(policy.Backup)' ./internal/backup/archive -run StrandsNoFile
+mutant remains-left backup/archive/plan.go 'p.resume(ctx, policy.Backup)' 'false, NoSuchBackup(policy.Backup)' ./internal/backup/archive -run StrandsNoFile
 mutant remains-strays backup/archive/remains.go ' || strays.needed[o.Key]' '' ./internal/backup/archive -run WhoseCatalogueWasEmptied
 mutant offload-around-backups storage/offload/change.go 's.FindBackups(ctx, in); dir != ""' 's.FindBackups(ctx, in); false' ./internal/e2e -run OffloadingRefusesAPlace
 mutant backups-go-on storage/offload/change.go ' && !s.HasBackups(ctx, in)' '' ./internal/sim/promises -run BackupsAroundTheOffloadStore
-mutant prune-others-strays backup/archive/plan.go 'c.spareStrays(ctx, kept, p.clusterID, policy.owns)' 'error(nil)' ./internal/backup/archive -run SparesItsNewerStray
+mutant prune-others-strays backup/archive/plan.go 'b.ClusterID == clusterID && !goes(b)' 'false' ./internal/backup/archive -run SparesItsNewerStray
 mutant prune-originals-stray backup/archive/plan.go 'b.Line == p.Line' 'true' ./internal/backup/archive -run SparesTheOriginalsStray

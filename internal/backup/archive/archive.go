@@ -121,38 +121,6 @@ func asDamage(key string, err error) error {
 	return err
 }
 
-// listing is objects by their keys.
-type listing map[string]store.Object
-
-func byKey(objects []store.Object) listing {
-	l := make(listing, len(objects))
-	for _, o := range objects {
-		l[o.Key] = o
-	}
-	return l
-}
-
-// check fails with a Damage if a blob's object is missing, archived or of the wrong size. The listing can only vouch
-// for an object. Any other is judged by its bytes.
-func (l listing) check(ctx context.Context, in store.Store, b Blob) error {
-	switch listed, has := l[b.Key]; {
-	case listed.Archived:
-		return &Damage{b.Key, isArchived}
-	case has && listed.Size == b.Size:
-		return nil
-	}
-	return b.Copy(ctx, in, io.Discard)
-}
-
-// read returns the first bytes of an object. S3 denies a request for an absent key, if that request may not list the bucket.
-func (l listing) read(ctx context.Context, from store.Store, key string, limit int64) ([]byte, error) {
-	data, err := store.ReadSmall(ctx, from, key, limit)
-	if _, listed := l[key]; errors.Is(err, store.ErrDenied) && l != nil && !listed {
-		err = fs.ErrNotExist
-	}
-	return data, asDamage(key, err)
-}
-
 // Checked passes on a blob's bytes. If they are wrong it holds back the last of them, and fails with a Damage.
 func (b Blob) Checked(r io.Reader) io.Reader { return &checker{blob: b, r: r, hash: xxhash.New()} }
 

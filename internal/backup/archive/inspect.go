@@ -99,7 +99,7 @@ func (n *inspector) inspectGroup(ctx context.Context, b *Backup, g cluster.Group
 
 // CheckGroup fails with a Damage unless the store has all that one group of a backup needs.
 func CheckGroup(ctx context.Context, in store.Store, b *Backup, g cluster.GroupID) error {
-	objects, err := in.List(ctx, groupDir(b.ClusterID, g))
+	objects, err := listData(ctx, in, groupDir(b.ClusterID, g))
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/store"
@@ -20,12 +21,13 @@ type Inventory struct {
 
 	ofBase  map[string]bool // by key
 	checked int64           // the base's Group.Checked
+	taken   time.Time       // the base's
 }
 
 // TakeInventory finds the objects that a backup may share: those of its base, and those of its upload's generation.
 // It also finds those that some other backups name.
 func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group cluster.GroupID, upload Upload, base string, others []string) (*Inventory, error) {
-	objects, err := in.List(ctx, groupDir(clusterID, group))
+	objects, err := listData(ctx, in, groupDir(clusterID, group))
 	if err != nil {
 		return nil, err
 	}
@@ -38,8 +40,12 @@ func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group 
 			}
 		}
 	}
-	if v.checked, err = v.note(ctx, v.ofBase, base, group); err != nil {
+	b, err := v.note(ctx, v.ofBase, base, group)
+	if err != nil {
 		return nil, err
+	}
+	if b != nil {
+		v.checked, v.taken = b.Groups[group].Checked, b.Taken
 	}
 	for _, id := range others {
 		if _, err := v.note(ctx, named, id, group); err != nil {
@@ -58,24 +64,25 @@ func TakeInventory(ctx context.Context, in store.Store, clusterID uint64, group 
 	return v, nil
 }
 
-// note adds the keys that a backup names for a group, as far as they can be read, and returns its Group.Checked.
-func (v *Inventory) note(ctx context.Context, keys map[string]bool, id string, group cluster.GroupID) (checked int64, _ error) {
+// note adds the keys that a backup names for a group, as far as they can be read, and returns the backup if it has that group.
+func (v *Inventory) note(ctx context.Context, keys map[string]bool, id string, group cluster.GroupID) (*Backup, error) {
 	if id == "" {
-		return 0, nil
+		return nil, nil
 	}
-	var blobs []Blob
 	b, err := ReadBackup(ctx, v.store, id)
-	if err == nil && int(group) < len(b.Groups) {
-		checked = b.Groups[group].Checked
-		blobs, err = b.blobs(ctx, v.store, group)
+	if IsDamage(err) || err == nil && int(group) >= len(b.Groups) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
+	blobs, err := b.blobs(ctx, v.store, group)
 	for _, blob := range blobs {
 		keys[blob.Key] = true
 	}
 	if IsDamage(err) {
-		return checked, nil
+		return b, nil
 	}
-	return checked, err
+	return b, err
 }
 
 // Find returns the upload under which the backup is to name a blob's contents, and whether the store has that object.
@@ -93,15 +100,15 @@ func (v *Inventory) Find(ctx context.Context, blob Blob) (_ Upload, has bool) {
 
 // Doubts reports whether a backup that began at some Catalogue.Time must read an object that Find has given it. Only
 // the base vouches for another upload's object, and only if that is older than the base's start: a later time may be
-// that of its upload, or of a change.
-func (v *Inventory) Doubts(blob Blob, named Upload, began int64) bool {
+// that of its upload, or of a change. Nor does it for one that has fallen due since, up to the new Backup.Taken.
+func (v *Inventory) Doubts(blob Blob, named Upload, began int64, taken time.Time) bool {
 	key := blob.as(named).Key
 	o, listed := v.vouching(key)[key]
 	if !listed || key == blob.Key { // Find has read it, or the next backup will
 		return false
 	}
 	clockWentBack := began < v.checked
-	return !v.ofBase[key] || clockWentBack || o.Modified.UnixNano() >= v.checked
+	return !v.ofBase[key] || clockWentBack || o.Modified.UnixNano() >= v.checked || fallsDue(key, v.taken, taken)
 }
 
 // vouching returns the listing that may vouch for an object. None does for an image: a backup reads its images before

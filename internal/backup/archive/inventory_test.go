@@ -26,7 +26,7 @@ func TestOnlyItsBaseVouchesForWhatABackupShares(t *testing.T) {
 		blob := SliceBlob(1, &cluster.FileRef{Size: 4}, own)
 		key := blob.as(c.named).Key
 		v := Inventory{listed: listing{key: {Modified: time.Unix(0, c.modified)}}, ofBase: map[string]bool{key: c.ofBase}, checked: c.checked}
-		if got := v.Doubts(blob, c.named, c.began); got != c.doubted {
+		if got := v.Doubts(blob, c.named, c.began, time.Time{}); got != c.doubted {
 			t.Errorf("an object %s: doubted is %t", name, got)
 		}
 	}

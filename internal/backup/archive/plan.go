@@ -87,13 +87,21 @@ func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string
 	}
 	p, going := &Plan{catalogue: c, clusterID: policy.ClusterID, unlisted: policy.Unlisted}, policy.choose(c)
 	if policy.Backup != "" && len(going) == 0 {
-		return p, p.resume(ctx, policy.Backup)
+		if found, err := p.resume(ctx, policy.Backup); found || err != nil {
+			return p, err
+		}
+		stray := slices.IndexFunc(c.stranded, func(b *Backup) bool { return b.ID == policy.Backup })
+		if stray < 0 {
+			return nil, NoSuchBackup(policy.Backup)
+		}
+		going = []Entry{c.stranded[stray].entry()}
+		p.sweeps = true // or it could yet enter the catalogue
 	}
 	if policy.Backup != "" && !going[0].Unknown {
 		p.clusterID = uint64(going[0].ClusterID)
 	}
-	p.sweeps = !policy.Adding || p.clusterID != policy.ClusterID
-	objects, err := c.store.List(ctx, clusterDir(p.clusterID))
+	p.sweeps = p.sweeps || !policy.Adding || p.clusterID != policy.ClusterID
+	objects, err := listData(ctx, c.store, clusterDir(p.clusterID))
 	if err == nil {
 		p.Dropped, err = c.Summaries(ctx, going)
 	}
@@ -112,12 +120,9 @@ func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string
 		}
 		dropsFlawed = f.what != ""
 	}
-	known, err := p.checkKept(ctx, kept, dropsFlawed)
+	known, err := p.checkKept(ctx, kept, p.staying(p.clusterID, policy.owns), dropsFlawed)
 	if err != nil || !known {
 		return p, err
-	}
-	if err := c.spareStrays(ctx, kept, p.clusterID, policy.owns); err != nil {
-		return nil, err
 	}
 	if len(going) > 0 && !dropsFlawed {
 		err = p.checkSuccessor(ctx, going, sound)
@@ -140,7 +145,7 @@ func makePlan(ctx context.Context, c *Catalogue, policy Policy, sound map[string
 		return !p.sweeps && !c.hasEnded(p.clusterID, upload)
 	})
 	if p.held > 0 {
-		if p.clusterID != policy.ClusterID && len(c.IDsOf(p.clusterID)) == 1 {
+		if p.clusterID != policy.ClusterID && len(slices.DeleteFunc(c.IDsOf(p.clusterID), p.drops)) == 0 {
 			return nil, p.refuseToHold("no later prune could reach that cluster's files")
 		}
 		p.Notes = append(p.Notes, p.whatIsHeld()+".")
@@ -171,15 +176,28 @@ func (p *Plan) drops(id string) bool {
 	return slices.ContainsFunc(p.Dropped, func(b backups.Summary) bool { return b.ID == id })
 }
 
-// checkKept reports whether it is known what the cluster's other backups need. It refuses to drop a backup in favour of
+// staying returns the backups that may need a cluster's files afterwards. Its strays are among them, but for those that
+// go, since the store may have lost their catalogue.
+func (p *Plan) staying(clusterID uint64, goes func(stray *Backup) bool) (entries []Entry) {
+	for _, e := range p.catalogue.Backups {
+		if e.Unknown || uint64(e.ClusterID) == clusterID {
+			entries = append(entries, e)
+		}
+	}
+	for _, b := range p.catalogue.stranded {
+		if b.ClusterID == clusterID && !goes(b) {
+			entries = append(entries, b.entry())
+		}
+	}
+	return slices.DeleteFunc(entries, func(e Entry) bool { return p.drops(e.ID) })
+}
+
+// checkKept reports whether it is known what the backups that stay need. It refuses to drop a backup in favour of
 // one that is not whole, or to guess. A backup that is named and is not whole itself may always go, or two such backups
 // would keep each other for ever.
-func (p *Plan) checkKept(ctx context.Context, kept *inspector, dropsFlawed bool) (known bool, _ error) {
+func (p *Plan) checkKept(ctx context.Context, kept *inspector, staying []Entry, dropsFlawed bool) (known bool, _ error) {
 	known = true
-	for _, e := range p.catalogue.Backups {
-		if p.drops(e.ID) || !e.Unknown && uint64(e.ClusterID) != p.clusterID {
-			continue
-		}
+	for _, e := range staying {
 		f, err := kept.inspect(ctx, p.catalogue, e.ID)
 		if err != nil {
 			return false, err
@@ -187,7 +205,8 @@ func (p *Plan) checkKept(ctx context.Context, kept *inspector, dropsFlawed bool)
 		if f.what == "" {
 			continue
 		}
-		succeeds := slices.ContainsFunc(p.Dropped, func(b backups.Summary) bool { return b.Cluster == e.Name() })
+		succeeds := p.catalogue.Has(e.ID) &&
+			slices.ContainsFunc(p.Dropped, func(b backups.Summary) bool { return b.Cluster == e.Name() })
 		if !dropsFlawed && (f.unread || succeeds) {
 			return false, refuseToKeep(e.ID, f.what)
 		}

@@ -11,23 +11,23 @@ import (
 
 // A prune that drops a cluster's last backup may be stopped while it deletes. No backup then leads to the rest.
 
-// resume plans the repeat of such a prune, or fails if nothing is left of the backup that it names.
-func (p *Plan) resume(ctx context.Context, id string) error {
+// resume plans the repeat of such a prune, and reports whether anything is left of the backup that it names.
+func (p *Plan) resume(ctx context.Context, id string) (found bool, _ error) {
 	c := p.catalogue
 	for _, generation := range append(slices.Sorted(maps.Values(c.Swept)), c.Head.Blank) {
 		before, err := c.backupsBefore(ctx, generation)
 		if err != nil {
-			return err
+			return false, err
 		}
 		i := slices.IndexFunc(before, func(e Entry) bool { return e.ID == id })
 		if i < 0 {
 			continue
 		}
 		if err := p.findRemains(ctx, before[i]); err != nil || len(p.spent)+len(p.Garbage) > 0 {
-			return err
+			return true, err
 		}
 	}
-	return NoSuchBackup(id)
+	return false, nil
 }
 
 // backupsBefore returns those of the last catalogue before a number that can be read.
@@ -53,12 +53,12 @@ func (p *Plan) findRemains(ctx context.Context, dropped Entry) error {
 	if slices.ContainsFunc(c.Backups, func(e Entry) bool { return e.Unknown || e.ClusterID == dropped.ClusterID }) {
 		return nil // its files go with the next prune of those
 	}
-	objects, err := c.store.List(ctx, clusterDir(clusterID))
+	objects, err := listData(ctx, c.store, clusterDir(clusterID))
 	if err != nil {
 		return err
 	}
 	strays := newInspector(c.store, byKey(objects))
-	if err := c.spareStrays(ctx, strays, clusterID, isDropped); err != nil {
+	if known, err := p.checkKept(ctx, strays, p.staying(clusterID, isDropped), true); err != nil || !known {
 		return err
 	}
 	p.Garbage = slices.DeleteFunc(objects, func(o store.Object) bool {
@@ -68,17 +68,5 @@ func (p *Plan) findRemains(ctx context.Context, dropped Entry) error {
 		_, upload := splitKey(o.Key)
 		return !c.hasEnded(clusterID, upload) || c.mayBeUnlisted(clusterID, upload)
 	})
-	return nil
-}
-
-// spareStrays keeps the files of a cluster's strays but those that go, since the store may have lost their catalogue.
-func (c *Catalogue) spareStrays(ctx context.Context, kept *inspector, clusterID uint64, goes func(*Backup) bool) error {
-	for _, b := range c.stranded {
-		if b.ClusterID == clusterID && !goes(b) {
-			if _, err := kept.inspect(ctx, c, b.ID); err != nil {
-				return err
-			}
-		}
-	}
 	return nil
 }

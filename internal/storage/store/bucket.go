@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"crypto/md5" //nolint:gosec // S3's checksum of an upload
 	"crypto/tls"
@@ -12,10 +11,11 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
-	"net/url"
+	"os"
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -27,16 +27,15 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-const (
-	defaultEndpoint = "https://s3.amazonaws.com"
-	deleteWidth     = 16
-)
+const deleteWidth = 16
 
 var (
 	addressings = map[string]minio.BucketLookupType{
 		"": minio.BucketLookupAuto, "auto": minio.BucketLookupAuto, "path": minio.BucketLookupPath, "virtual": minio.BucketLookupDNS,
 	}
 	archiveClasses = []string{"GLACIER", "DEEP_ARCHIVE"}
+	// readyClasses can always be read at once. Of any further class, a listing does not tell.
+	readyClasses = []string{"", "STANDARD", "STANDARD_IA", "ONEZONE_IA", "REDUCED_REDUNDANCY", "GLACIER_IR", "EXPRESS_ONEZONE"}
 
 	// The codes of failures that only an operator can mend, and the statuses that always mean one.
 	fullCodes     = []string{"QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"}
@@ -48,6 +47,7 @@ type bucket struct {
 	client       minio.Core
 	transport    *strictTransport
 	name, prefix string
+	createsOnly  atomic.Bool // it has denied a PUT, and has then taken it with a condition
 }
 
 // openBucket signs with the given keys only. It never asks a machine's metadata service for any.
@@ -58,9 +58,9 @@ func openBucket(at backups.Location, name, prefix string, newTransport func(secu
 	if at.KeyID == "" || at.Secret == "" {
 		return nil, cluster.Errorf(cluster.BadRequest, "%s needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, in the environment of the command or of the nodes", at)
 	}
-	endpoint, err := url.Parse(cmp.Or(at.Endpoint, defaultEndpoint))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
-		return nil, cluster.Errorf(cluster.BadRequest, "the S3 endpoint is written https://HOST:PORT or http://HOST:PORT")
+	endpoint, err := parseEndpoint(at.Endpoint, os.Getenv)
+	if err != nil {
+		return nil, err
 	}
 	lookup, known := addressings[at.Addressing]
 	if !known {
@@ -78,7 +78,7 @@ func openBucket(at backups.Location, name, prefix string, newTransport func(secu
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "the S3 endpoint: %v", err)
 	}
-	return &bucket{*client, transport, name, prefix}, nil
+	return &bucket{client: *client, transport: transport, name: name, prefix: prefix}, nil
 }
 
 // wideTransport keeps the connections of a wide chart for the next.
@@ -108,8 +108,24 @@ func narrowTransport(secure bool) (*http.Transport, error) {
 	return transport, nil
 }
 
+// Put also stores a new key in a bucket whose policy denies every PUT that lacks If-None-Match.
 func (b *bucket) Put(ctx context.Context, key string, size int64, body Body) error {
-	return b.explain(key, b.put(ctx, key, size, body, minio.PutObjectOptions{}))
+	if b.createsOnly.Load() {
+		if err := b.Create(ctx, key, size, body); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		return b.explain(key, b.put(ctx, key, size, body, minio.PutObjectOptions{}))
+	}
+	err := b.explain(key, b.put(ctx, key, size, body, minio.PutObjectOptions{}))
+	denied := errors.Is(err, ErrDenied)
+	_, cutOff := errors.AsType[*net.OpError](err) // a server may deny a long body by closing the connection
+	if !denied && !cutOff || b.Create(ctx, key, size, body) != nil {
+		return err
+	}
+	if denied {
+		b.createsOnly.Store(true)
+	}
+	return nil
 }
 
 const createRetries = 3
@@ -194,7 +210,11 @@ func (b *bucket) List(ctx context.Context, dir string) (objects []Object, _ erro
 		if o.Err != nil {
 			return nil, b.explain(dir, o.Err)
 		}
-		objects = append(objects, Object{dir + strings.TrimPrefix(o.Key, under), o.Size, o.LastModified, slices.Contains(archiveClasses, o.StorageClass)})
+		archived := slices.Contains(archiveClasses, o.StorageClass)
+		objects = append(objects, Object{
+			Key: dir + strings.TrimPrefix(o.Key, under), Size: o.Size, Modified: o.LastModified,
+			Archived: archived, MayBeArchived: !archived && !slices.Contains(readyClasses, o.StorageClass),
+		})
 	}
 	// The library ends a listing quietly when ctx does, and a part of one must never pass for the whole.
 	return sortByKey(objects), ctx.Err()

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ import (
 func mockBucket(t *testing.T, addressing string, handler http.HandlerFunc) *bucket {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	at := backups.Location{Endpoint: "http://s3.test", Region: "here", KeyID: "id", Secret: "secret", Addressing: addressing}
+	at := backups.Location{Endpoint: "http://localhost", Region: "here", KeyID: "id", Secret: "secret", Addressing: addressing}
 	b, err := openBucket(at, "bucket", "prefix", func(bool) (*http.Transport, error) {
 		return &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", server.Listener.Addr().String())
@@ -103,14 +104,41 @@ func TestAPutHasItsChecksum(t *testing.T) {
 	}
 }
 
+// The server denies a request without reading its body, and so cuts a long one off.
+func TestAPutStoresNewKeysWhereEveryPutNeedsACondition(t *testing.T) {
+	for _, size := range []int64{3, 16 << 20} {
+		var stored sync.Map
+		b := mockBucket(t, "", func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("If-None-Match") == "" {
+				answering(403, s3Error("AccessDenied"))(w, r)
+				return
+			}
+			got, _ := io.Copy(io.Discard, r.Body)
+			if _, taken := stored.LoadOrStore(r.URL.Path, got); taken {
+				answering(412, s3Error("PreconditionFailed"))(w, r)
+			}
+		})
+		for _, key := range []string{"a", "b"} {
+			err := b.Put(t.Context(), key, size, InMemory(make([]byte, size)))
+			if got, _ := stored.Load("/bucket/prefix/" + key); err != nil || got != size {
+				t.Errorf("%s has %v of %d bytes: %v", key, got, size, err)
+			}
+		}
+		if err := b.Put(t.Context(), "a", 1, InMemory([]byte{1})); !errors.Is(err, ErrDenied) {
+			t.Errorf("replacing an object got %v", err)
+		}
+	}
+}
+
 func TestAListingTellsArchivedObjects(t *testing.T) {
 	listing := "<ListBucketResult><IsTruncated>false</IsTruncated>"
-	for _, class := range []string{"DEEP_ARCHIVE", "GLACIER", "GLACIER_IR", "STANDARD"} {
+	for _, class := range []string{"DEEP_ARCHIVE", "GLACIER", "GLACIER_IR", "INTELLIGENT_TIERING", "STANDARD", "UNKNOWN"} {
 		listing += fmt.Sprintf("<Contents><Key>prefix/a/%s</Key><Size>1</Size><StorageClass>%[1]s</StorageClass></Contents>", class)
 	}
 	got, err := mockBucket(t, "", answering(200, listing+"</ListBucketResult>")).List(t.Context(), "a")
 	want := []Object{
-		{Key: "a/DEEP_ARCHIVE", Size: 1, Archived: true}, {Key: "a/GLACIER", Size: 1, Archived: true}, {Key: "a/GLACIER_IR", Size: 1}, {Key: "a/STANDARD", Size: 1},
+		{Key: "a/DEEP_ARCHIVE", Size: 1, Archived: true}, {Key: "a/GLACIER", Size: 1, Archived: true}, {Key: "a/GLACIER_IR", Size: 1},
+		{Key: "a/INTELLIGENT_TIERING", Size: 1, MayBeArchived: true}, {Key: "a/STANDARD", Size: 1}, {Key: "a/UNKNOWN", Size: 1, MayBeArchived: true},
 	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, %v", got, err)
@@ -133,7 +161,7 @@ func TestVersioningShowsInDeletesWhenItsSettingIsSecret(t *testing.T) {
 }
 
 func TestAddressing(t *testing.T) {
-	for style, want := range map[string]string{"": "s3.test/bucket/prefix/a", "path": "s3.test/bucket/prefix/a", "virtual": "bucket.s3.test/prefix/a"} {
+	for style, want := range map[string]string{"": "localhost/bucket/prefix/a", "path": "localhost/bucket/prefix/a", "virtual": "bucket.localhost/prefix/a"} {
 		var got string
 		b := mockBucket(t, style, func(_ http.ResponseWriter, r *http.Request) { got = r.Host + r.URL.Path })
 		if err := b.Put(t.Context(), "a", 0, InMemory(nil)); err != nil || got != want {

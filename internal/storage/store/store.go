@@ -88,6 +88,8 @@ type Object struct {
 	Size     int64
 	Modified time.Time // by the store's clock; zero if it went during the listing
 	Archived bool      // its class of storage cannot be read without a request that takes hours
+	// MayBeArchived says that its class does not tell, as with S3's Intelligent-Tiering. A read does.
+	MayBeArchived bool
 }
 
 // Bytes returns the size of all the objects.
