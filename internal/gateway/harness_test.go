@@ -293,13 +293,24 @@ func (n *testNode) read(ctx context.Context, group cluster.GroupID, index uint64
 		if sel.KeepSealed && s.kept != nil && !n.unsealed {
 			view, reading.KeptSealed = *s.kept, true
 		}
-		if slices.Contains(sel.IDs, view.ID) || cluster.HomeOf(view.Series.Device, len(n.w.cut)) == group &&
-			(slices.Contains(sel.Exact, view.Series) || slices.ContainsFunc(sel.Selectors, func(s selector.Selector) bool { return s.Matches(view.Series) })) {
+		if slices.Contains(sel.IDs, view.ID) || cluster.HomeOf(view.Series.Device, len(n.w.cut)) == group && brings(sel, view.Series) {
 			view.First = sel.First
 			reading.Views = append(reading.Views, view)
 		}
 	}
 	return reading, n.w.limitRuns(sel, reading)
+}
+
+func brings(sel *home.Selection, s series.Series) bool {
+	selects := func(s series.Series) bool {
+		otherKind := series.OnlyText
+		if series.IsText(s.Name) {
+			otherKind = series.OnlyNumbers
+		}
+		return slices.Contains(sel.Exact, s) || (sel.Kinds == nil || *sel.Kinds != otherKind) &&
+			slices.ContainsFunc(sel.Selectors, func(one selector.Selector) bool { return one.Matches(s) })
+	}
+	return selects(s) || sel.Enders && slices.ContainsFunc(s.Enders(), selects)
 }
 
 func (n *testNode) Count(context.Context, cluster.GroupID, uint64, []uint32, int64, int64) ([]int64, error) {

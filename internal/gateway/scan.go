@@ -108,16 +108,15 @@ func (q *query) planScan(ctx context.Context, items []*scan.Item, last int64) (*
 				"the plan of %d items passes %d MiB after %d of them, with %d series; fewer formulas or fewer devices would fit", len(items), chart.BudgetBytes>>20, i+1, len(lines))
 		}
 	}
-	if scan.KindsOf(items) != series.NumbersElseText { // or the replicas have decided
-		if lines, err = q.withoutYielding(ctx, lines); err != nil {
-			return nil, err
-		}
+	if lines, err = q.withoutYielding(ctx, lines); err != nil {
+		return nil, err
 	}
 	s.cut(lines, q.spec.Start, last)
 	return s, s.refuseNamesakes()
 }
 
-// newScanning returns one with no plan, and the series that each selector of the items' With stands for.
+// newScanning returns one with no plan, and the series that each selector of the items' With stands for. It settles
+// the items' holds.
 func (q *query) newScanning(ctx context.Context, items []*scan.Item) (*scanning, map[string]series.Series, error) {
 	if err := q.checkScan(); err != nil {
 		return nil, nil, err
@@ -129,6 +128,9 @@ func (q *query) newScanning(ctx context.Context, items []*scan.Item) (*scanning,
 	}
 	if err == nil {
 		err = s.bind(ctx, items, series.OnlyText, series.TextMark, with)
+	}
+	for _, it := range items {
+		it.Limit(with, q.metadata, q.topo.Has(cluster.Version7))
 	}
 	return s, with, err
 }
@@ -250,7 +252,11 @@ func (s *scanning) reach(items []*scan.Item, into int64) int64 {
 func (s *scanning) resolve(ctx context.Context, items []*scan.Item, selectors []string, exact []series.Series, first, last int64, onlyLast bool) error {
 	return s.q.about(selectors, exact, first, last, func(sub *query) error {
 		sub.scope.Kinds = scan.KindsOf(items)
-		groups, err := sub.resolve(ctx, wire.ResolveRequest{Selectors: selectors, Scan: &wire.ScanAsk{OnlyLast: onlyLast, Shared: s.shared}}, exact)
+		ask := &wire.ScanAsk{OnlyLast: onlyLast, Shared: slices.Clip(s.shared), Enders: scan.NeedEnders(items)}
+		for i := 0; i < len(s.shared) && ask.Enders; i++ {
+			ask.Shared = append(ask.Shared, s.shared[i].Enders()...)
+		}
+		groups, err := sub.resolve(ctx, wire.ResolveRequest{Selectors: selectors, Scan: ask}, exact)
 		if s.bytes += sumBills(groups).Bytes; err == nil && s.bytes > chart.BudgetBytes {
 			return wire.OverBudget(s.bytes, "the list of the %d series to be read and of their files needs %.1f MiB, and a request may use %d MiB; about %s of the range or of the series would fit",
 				sumBills(groups).Series, float64(s.bytes)/(1<<20), chart.BudgetBytes>>20, share(chart.BudgetBytes/2, s.bytes))
@@ -258,7 +264,7 @@ func (s *scanning) resolve(ctx context.Context, items []*scan.Item, selectors []
 		for _, g := range groups {
 			s.sources.Add(&scan.Group{At: g.at, Files: g.Files, Replicas: g.replicas.Nodes}, g.Series)
 		}
-		for _, name := range s.shared {
+		for _, name := range ask.Shared {
 			if slices.ContainsFunc(s.sources[name], func(s *scan.Source) bool { return s.AtHome }) {
 				return wire.OverBudget(chart.BudgetBytes+1, "with: %.300v has over %d points in the range that are not sealed yet; a shorter range would fit", name, wire.MostShared)
 			}

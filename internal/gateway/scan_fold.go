@@ -141,7 +141,7 @@ func (f *folding) addCarried(traces []derive.Trace) {
 	folder := new(fold.Folder)
 	folder.Reset(f.plan)
 	for i, l := range f.scan.lines {
-		chain := derive.Chain{Hold: f.plan.Hold, Tail: f.scan.carried[l.Line]}
+		chain := derive.Chain{Hold: l.Item.Hold, Tail: f.scan.carried[l.Line]}
 		folder.Begin(false)
 		for k, span := range l.spans {
 			held := chain.Enter(span.First, span.Last, traces[k])

@@ -120,7 +120,7 @@ func (s *scanning) findStates(ctx context.Context, req *chart.StatesRequest, all
 	}
 	out := &chart.States{Start: req.Start, End: req.End, From: make([]int64, 0, count), To: make([]int64, 0, count), V: make([]float64, 0, count)}
 	for _, l := range s.lines {
-		chain, all := derive.Chain{Hold: req.Hold, Tail: carried[l.Line]}, derive.States{MinLength: req.MinLength}
+		chain, all := derive.Chain{Hold: l.Item.Hold, Tail: carried[l.Line]}, derive.States{MinLength: req.MinLength}
 		for k, span := range l.spans {
 			all.Add(chain.Enter(span.First, span.Last, results[k].Trace()))
 			all.Add(&derive.Held{First: results[k].First, Last: results[k].Last, V: results[k].V})

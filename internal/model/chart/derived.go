@@ -16,7 +16,7 @@ type Derived struct {
 	Devices     string // a selector that names no series
 	Inputs      []Input
 	Expr, Where formula.Formula // Where may be empty
-	Hold        int64           // how long an input's value holds at most; zero is no limit
+	Hold        int64           // how long an input's value holds at most; see Holding.Hold
 }
 
 // Input is a series that a formula names. It stands for the value that holds.
@@ -38,7 +38,8 @@ type TextTest struct {
 type Holding struct {
 	// Previous has the value of each point hold until the next one, in place of a line between them.
 	Previous bool
-	Hold     int64 // the longest, in nanoseconds; zero is no limit
+	// Hold is the longest, in nanoseconds. Zero leaves that to each stored series' field, and cluster.HoldForever lifts the limit.
+	Hold int64
 }
 
 // Bins groups a series' points by the value of another field of their device. Bin k begins at the float64 nearest to k times the
@@ -51,7 +52,7 @@ type Bins struct {
 // StatesRequest asks when each series of a Scope held which value.
 type StatesRequest struct {
 	Scope
-	Hold      int64 // zero is no limit
+	Hold      int64 // see Holding.Hold
 	MinLength int64
 	// Windows, if not nil, asks for the time in each state for each window, in place of the spans.
 	Windows *Windows

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
@@ -28,6 +29,9 @@ type Item struct {
 	exact     []series.Series
 	fields    []string
 	kinds     series.Kinds
+
+	metadata *cluster.Metadata
+	byHold   map[int64]*Item // see forLine
 }
 
 // origin says where an input's points come from. If it is zero, they are the line's own.
@@ -36,7 +40,9 @@ type origin struct {
 	with  string            // a selector of one series, and then series.TextMark if that is of text
 	test  selector.Selector // or it is 1 for ever if this matches the line, and otherwise 0
 
-	text *derive.TextTest // of an input of text
+	text     *derive.TextTest // of an input of text
+	sameTime bool             // only its point at a row's very time counts, and not the value that holds
+	ends     bool             // the points of its series' enders end its values
 }
 
 // OfDerived returns the item of a derived series.
@@ -57,7 +63,7 @@ func OfStored(scope *chart.Scope, spec *fold.Spec) *Item {
 		if o.Field == "" {
 			from.test, _ = selector.Parse(o.Selector) // the fold's plan has checked it
 		} else if !o.Previous {
-			in.Hold = 1
+			in.Hold, from.sameTime = 1, true
 		}
 		it.addInput(from, in)
 		it.testLastInput(o.Text)
@@ -183,7 +189,7 @@ func (it *Item) Lines(stored []series.Series, with map[string]series.Series) (li
 }
 
 func (it *Item) line(name series.Series, with map[string]series.Series) *Line {
-	l := &Line{Series: name, Item: it, Inputs: make([]series.Series, len(it.origins))}
+	l := &Line{Series: name, Item: it.forLine(name), Inputs: make([]series.Series, len(it.origins))}
 	for i, o := range it.origins {
 		switch {
 		case o.field != "":

@@ -62,6 +62,13 @@ func (l *Lasts) Carried(all Sources, line *Line, t int64, every bool) []derive.C
 			}
 		}
 	}
+	for _, e := range all.enders(line) {
+		if own := carried[e.input]; own.Has { // only a point from there on matters
+			var last derive.Carry
+			whole = l.between(&last, all[e.name], own.T, t) && whole
+			carried[e.input] = own.EndedBy(last, e.atSameTime)
+		}
+	}
 	if !whole {
 		return nil
 	}
@@ -80,6 +87,11 @@ func (l *Lasts) before(last *derive.Carry, sources []*Source, t, hold int64) boo
 		*last = q.Answer
 	}
 	return true
+}
+
+// between is before for a point that matters only if it is not earlier than from.
+func (l *Lasts) between(last *derive.Carry, sources []*Source, from, t int64) bool {
+	return l.before(last, within(sources, from, math.MaxInt64), t, 0)
 }
 
 func (l *Lasts) ask(s *Source, upTo int64) *Question {

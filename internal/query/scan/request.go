@@ -29,13 +29,17 @@ func (r *Request) Add(task wire.ScanTask, s *Span) {
 		return program
 	})
 	for i, sources := range s.sources {
-		if s.Carried != nil {
+		if i < len(s.Carried) {
 			task.Feeds[i].Carry = wire.ScanCarryOf(s.Carried[i])
 		}
 		for _, source := range within(sources, s.First, s.Last) {
 			at := mention(&r.Sources, r.sources, source, func() wire.ScanSource { return r.describe(source) })
 			task.Feeds[i].Sources = append(task.Feeds[i].Sources, uint32(at))
 		}
+	}
+	for k, e := range s.enders {
+		feed := &task.Feeds[len(item.Inputs)+k]
+		feed.Ends, feed.AtSameTime = e.input, e.atSameTime
 	}
 	r.Tasks = append(r.Tasks, task)
 }

@@ -28,7 +28,8 @@ type Span struct {
 	Line        *Line
 	First, Last int64
 	Carried     []derive.Carry // of each input, once Lasts has found them
-	sources     [][]*Source    // of each input
+	sources     [][]*Source    // of each input, and then of each ender
+	enders      []ender        // that have points in it
 }
 
 // Size returns about how many points the span reads, and about the most that it gives.
@@ -97,6 +98,9 @@ func (all Sources) seams(l *Line, first, last int64) []int64 {
 	for _, name := range l.Inputs {
 		placed = append(placed, within(all[name], first, last)...)
 	}
+	for _, e := range all.enders(l) {
+		placed = append(placed, within(all[e.name], first, last)...)
+	}
 	placed = slices.DeleteFunc(placed, (*Source).anywhere)
 	slices.SortStableFunc(placed, func(a, b *Source) int { return cmp.Compare(a.First, b.First) })
 	starts, reach, ownReach, hasOwn := []int64{first}, first, first, false
@@ -116,6 +120,11 @@ func (all Sources) span(l *Line, first, last int64) *Span {
 	s := &Span{Line: l, First: first, Last: last, sources: make([][]*Source, len(l.Inputs))}
 	for i, name := range l.Inputs {
 		s.sources[i] = within(all[name], first, last)
+	}
+	for _, e := range all.enders(l) {
+		if sources := within(all[e.name], first, last); len(sources) > 0 {
+			s.sources, s.enders = append(s.sources, sources), append(s.enders, e)
+		}
 	}
 	s.Sites = sitesOf(s.sources)
 	return s

@@ -17,6 +17,7 @@ const ScanMethod = "query.Scan"
 type ScanAsk struct {
 	OnlyLast bool            // see home.Selection
 	Shared   []series.Series // their unsealed points are to travel, since other groups' nodes need them
+	Enders   bool            // see home.Selection; it needs cluster.Version7
 }
 
 // ScanOp is what a scan makes of each task's points.
@@ -83,7 +84,7 @@ type ScanSource struct {
 type ScanTask struct {
 	Program     int // an index in Programs
 	First, Last int64
-	Feeds       []ScanFeed // of each input
+	Feeds       []ScanFeed // of each input, and then of the series that end their values
 	Work        int64
 	Question    []byte `msg:",zerocopy"`
 	Count       int64  // with LastPoint, that of a stitch.Flowing
@@ -92,10 +93,13 @@ type ScanTask struct {
 	Pause       PauseSteps // see fold.Folder.CutAt
 }
 
-// ScanFeed is the points that an input has for a span.
+// ScanFeed is the points that an input has for a span, or that end its values there.
 type ScanFeed struct {
 	Carry   ScanCarry
 	Sources []uint32 // in time order, as indexes in Sources
+	// A feed that is no input's has these, as in a derive.Ended. It needs cluster.Version7.
+	Ends       int // that input
+	AtSameTime bool
 }
 
 // ScanCarry is a derive.Carry.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.OnlyLast)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Shared)))
 	for za0001 := range z.Shared {
@@ -22,6 +22,7 @@ func (z *ScanAsk) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Enders)
 	return
 }
 
@@ -63,6 +64,14 @@ func (z *ScanAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Enders, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Enders")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -81,6 +90,7 @@ func (z *ScanAsk) Msgsize() (s int) {
 	for za0001 := range z.Shared {
 		s += z.Shared[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -149,8 +159,8 @@ func (z ScanCarry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFeed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Carry.T)
@@ -160,6 +170,8 @@ func (z *ScanFeed) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Sources {
 		o = msgp.AppendUint32(o, z.Sources[za0001])
 	}
+	o = msgp.AppendInt(o, z.Ends)
+	o = msgp.AppendBool(o, z.AtSameTime)
 	return
 }
 
@@ -235,6 +247,22 @@ func (z *ScanFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Ends, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AtSameTime, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AtSameTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -249,7 +277,7 @@ func (z *ScanFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanFeed) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint32Size))
+	s = 1 + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -47,7 +47,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		sel.MaxSeries, sel.OnlyLast = wire.MaxAggregateSeries, of.Single() && of.Functions == chart.SetOf(chart.Last)
 	}
 	if req.Scan != nil {
-		sel.MaxSeries, sel.OnlyLast = wire.MaxAggregateSeries, req.Scan.OnlyLast
+		sel.MaxSeries, sel.OnlyLast, sel.Enders = wire.MaxAggregateSeries, req.Scan.OnlyLast, req.Scan.Enders
 	}
 	var err error
 	if sel.Selectors, err = selector.ParseAll(req.Selectors); err != nil {

@@ -181,13 +181,22 @@ func (t *scanTask) findEnds() {
 
 func (t *scanTask) fold() error {
 	s, plan := &t.open(0).Stream, t.call.plan
+	points := s
+	if plan.TakesPoints() && t.hidesPoints() {
+		points = &t.openFeeds(1, t.inputs()).Stream
+	}
 	t.folder.Reset(plan)
 	t.folder.Begin(t.Lone)
 	t.folder.CutAt(fold.Pause(t.Pause))
 	t.held.Reset(plan)
 	t.held.Begin(false)
-	if err := t.foldPoints(s, plan); err != nil {
+	if err := t.foldStream(s, plan, true, points == s); err != nil {
 		return err
+	}
+	if points != s {
+		if err := t.foldStream(points, plan, false, true); err != nil {
+			return err
+		}
 	}
 	if plan.Binned() {
 		t.binner.Flush(&t.folder)
@@ -205,16 +214,27 @@ func (t *scanTask) fold() error {
 	return nil
 }
 
-// foldPoints counts its sheets as they grow, as the tasks on other cores share the allowance.
-func (t *scanTask) foldPoints(s *derive.Stream, plan *fold.Plan) error {
+// hidesPoints reports whether the line is stored text, which numbers may end at its own times. Such strings never hold, but are
+// points all the same.
+func (t *scanTask) hidesPoints() bool {
+	return slices.ContainsFunc(t.Feeds[t.inputs():], func(ender wire.ScanFeed) bool {
+		return ender.AtSameTime && t.call.tests[t.Program][ender.Ends] == nil
+	})
+}
+
+// foldStream folds its held values, its points or both. It counts the sheets as they grow, as the tasks on other cores share the allowance.
+func (t *scanTask) foldStream(s *derive.Stream, plan *fold.Plan, held, points bool) error {
 	var counted int64
 	defer func() { t.call.bytes.Add(-counted) }()
 	for s.Next() {
-		if t.held.Held(s.Held.First, s.Held.Last, s.Held.V); plan.Binned() {
+		if held {
+			t.held.Held(s.Held.First, s.Held.Last, s.Held.V)
+		}
+		if plan.Binned() {
 			if err := t.binner.Add(&t.folder, s.T, s.V, s.Beside); err != nil {
 				return err
 			}
-		} else if plan.TakesPoints() {
+		} else if points && plan.TakesPoints() {
 			t.folder.Points(s.T, s.V, 0, nil)
 		}
 		growth := t.folder.Bytes() + t.held.Bytes() - counted

@@ -25,14 +25,23 @@ type pointStream struct {
 }
 
 // open starts one of the task's two streams.
-func (t *scanTask) open(which int) *pointStream {
+func (t *scanTask) open(which int) *pointStream { return t.openFeeds(which, len(t.Feeds)) }
+
+func (t *scanTask) inputs() int { return len(t.call.programs[t.Program].Inputs) }
+
+// openFeeds is open for the first so many feeds, among which are those of all inputs.
+func (t *scanTask) openFeeds(which, count int) *pointStream {
 	s := &t.streams[which]
 	s.sources, s.carried = s.sources[:0], s.carried[:0]
-	for i := range t.Feeds {
+	for i := range t.inputs() {
 		s.sources, s.carried = append(s.sources, s.feed(t, i)), append(s.carried, t.Feeds[i].Carry.Derive())
 		if test := t.call.tests[t.Program][i]; test != nil {
 			s.sources[i] = derive.Tested{Source: s.feeds[i], Test: test, Pause: t.pause}
 		}
+	}
+	for i := t.inputs(); i < count; i++ {
+		ender := &t.Feeds[i]
+		s.sources[ender.Ends] = &derive.Ended{Source: s.sources[ender.Ends], By: s.feed(t, i), AtSameTime: ender.AtSameTime}
 	}
 	s.Reset(t.call.programs[t.Program], t.First, t.Last, s.carried, s.sources)
 	return s
@@ -55,7 +64,7 @@ func (s *pointStream) Next() ([]int64, []float64) {
 	return s.T, s.V
 }
 
-// feed starts that of an input.
+// feed starts that of an input or an ender.
 func (s *pointStream) feed(t *scanTask, input int) *feed {
 	if input == len(s.feeds) {
 		s.feeds = append(s.feeds, new(feed))

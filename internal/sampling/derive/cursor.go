@@ -25,6 +25,7 @@ type cursor struct {
 	v      []float64 //
 	passed Carry
 	drives bool // its points give the result theirs
+	marked bool // it may have end marks
 	column []float64
 }
 

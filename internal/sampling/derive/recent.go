@@ -21,7 +21,7 @@ func Recent(p *Program, carried []Carry, t int64) (last Carry, trace Trace, sett
 		}
 	}
 	for i, c := range carried {
-		if c.Has && c.T == from {
+		if c.Has && c.T == from && !c.isEndMark() { // a mark gives no point, so it may as well be carried
 			earlier[i], sources[i] = Carry{}, &Points{T: []int64{c.T}, V: []float64{c.V}}
 		}
 	}

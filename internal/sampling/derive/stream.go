@@ -38,6 +38,8 @@ func (s *Stream) Reset(p *Program, first, last int64, carried []Carry, sources [
 	for i, in := range p.Inputs {
 		c := &s.cursors[i]
 		*c = cursor{Input: in, source: sources[i], passed: carried[i], drives: p.Expr.Names(i), column: c.column}
+		_, ended := sources[i].(*Ended)
+		c.marked = ended || carried[i].isEndMark()
 	}
 	s.holder = holder{hold: p.Hold, until: math.MaxInt64}
 }
@@ -122,7 +124,7 @@ func (s *Stream) evaluate(rows []int64) (values, truth []float64) {
 	var lacking uint64
 	for i := range s.cursors {
 		column, whole := s.cursors[i].valuesAt(rows, s.until)
-		if s.columns = append(s.columns, column); !whole && !p.Inputs[i].Optional {
+		if s.columns = append(s.columns, column); (!whole || s.cursors[i].marked) && !p.Inputs[i].Optional {
 			lacking |= 1 << i
 		}
 	}

@@ -16,7 +16,7 @@ import (
 type Signal struct {
 	T []int64
 	V []float64
-	// Stops has the ascending times at which no value may hold. A stored series has none.
+	// Stops has the ascending times at which no value may hold.
 	Stops []int64
 }
 
@@ -96,7 +96,7 @@ func (s Signal) States(start, end, hold, minLength int64) (states []State) {
 	return slices.DeleteFunc(states, func(s State) bool { return uint64(s.End-s.Start) < uint64(minLength) })
 }
 
-// HeldWindow is a window in which some value holds.
+// HeldWindow is a window in which some value holds, or that has a point.
 type HeldWindow struct {
 	chart.Window                   // if it has no points, the results that need one are infinite
 	Durations    map[float64]int64 // of each value
@@ -105,6 +105,7 @@ type HeldWindow struct {
 // HeldWindows is Aggregate for held values.
 func (s Signal) HeldWindows(start, end, every, hold int64) (windows []HeldWindow) {
 	var area, span *big.Rat
+	var unheld []chart.Window
 	points := Aggregate(s.T, s.V, start, end, every)
 	for _, state := range s.States(start, end, hold, 0) {
 		for from := state.Start; from < state.End; {
@@ -115,6 +116,9 @@ func (s Signal) HeldWindows(start, end, every, hold int64) (windows []HeldWindow
 			}
 			if len(windows) == 0 || windows[len(windows)-1].T != first {
 				w := emptyWindow(first)
+				for len(points) > 0 && points[0].T < first {
+					unheld, points = append(unheld, points[0]), points[1:]
+				}
 				if len(points) > 0 && points[0].T == first {
 					w, points = points[0], points[1:]
 				}
@@ -128,6 +132,15 @@ func (s Signal) HeldWindows(start, end, every, hold int64) (windows []HeldWindow
 			from = to
 		}
 	}
+	return withUnheld(windows, slices.Concat(unheld, points))
+}
+
+// withUnheld adds the windows that have points, though no value holds in them.
+func withUnheld(windows []HeldWindow, unheld []chart.Window) []HeldWindow {
+	for _, w := range unheld {
+		windows = append(windows, HeldWindow{Window: w})
+	}
+	slices.SortFunc(windows, func(a, b HeldWindow) int { return cmp.Compare(a.T, b.T) })
 	return windows
 }
 

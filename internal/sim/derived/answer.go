@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/sampling/reference"
 )
 
@@ -86,12 +87,15 @@ func Decode(text []byte) (Answer, error) {
 			labels[name] = fmt.Sprint(value)
 		}
 		s := series.Series{Name: fmt.Sprint(members["name"]), Device: series.NewDevice(labels)}
+		if members["type"] == "text" {
+			s = s.Text()
+		}
 		if i > 0 && series.Compare(before, s) >= 0 {
 			return nil, fmt.Errorf("%v comes after %v", s, before)
 		}
 		got.add(s, "")
 		for name, member := range members {
-			if member != nil {
+			if member != nil && name != "labels" {
 				got.addJSON(s, name, member)
 			}
 		}
@@ -113,6 +117,10 @@ func (a Answer) addJSON(s series.Series, name string, member any) {
 	case map[string]any:
 		for inner, item := range member {
 			a.addJSON(s, name+"."+inner, item)
+		}
+	case string:
+		if floatMember.MatchString(name) {
+			a.addValues(s, name, spell.Code(member))
 		}
 	case json.Number:
 		if x, _ := member.Float64(); floatMember.MatchString(name) {
@@ -147,45 +155,56 @@ func (q *Question) Judge(got Answer, raw []chart.Line) error {
 }
 
 func (q *Question) want(raw []chart.Line) Answer {
-	want, signals, devices := Answer{}, map[series.Series]reference.Signal{}, map[series.Device]bool{}
-	for _, l := range raw {
-		if len(l.T) > 0 {
-			signals[l.Series], devices[l.Series.Device] = reference.Signal{T: l.T, V: l.V}, true
-		}
+	want, all, devices := Answer{}, signalsOf(raw), map[series.Device]bool{}
+	for name := range all {
+		devices[name.Device] = true
 	}
 	for device := range devices {
-		var fields [3]reference.Signal
-		for i, name := range q.Fields {
-			fields[i] = signals[series.Series{Name: name, Device: device}]
+		var names [3]series.Series
+		for i, field := range q.Fields {
+			names[i] = series.Series{Name: field, Device: device}
 		}
-		if q.Stored {
-			q.addWanted(want, series.Series{Name: q.Fields[0], Device: device}, fields[0], fields[2])
+		binsOf := all[names[2]]
+		if !q.Stored {
+			q.addWanted(want, series.Series{Name: derivedName, Device: device}, q.derive(all, names[:]), binsOf, firstHold(q.Hold))
 			continue
 		}
-		inputs := slices.Clone(fields[:recipes[q.Recipe].inputs])
-		if q.with() != nil {
-			inputs[len(inputs)-1] = signals[q.With]
+		hold := firstHold(q.Hold, q.fieldHold(q.Fields[0]))
+		if q.Kinds != series.OnlyText {
+			q.addWanted(want, names[0], all[names[0]], binsOf, hold)
 		}
-		q.addWanted(want, series.Series{Name: derivedName, Device: device}, q.formula().Derive(inputs...), fields[2])
+		if q.Kinds != series.OnlyNumbers {
+			q.addWanted(want, names[0].Text(), all[names[0].Text()], binsOf, hold)
+		}
 	}
 	return want
 }
 
-func (q *Question) formula() reference.Formula {
+// derive works out the recipe from the Fields of one device.
+func (q *Question) derive(all signals, fields []series.Series) reference.Signal {
 	r, holds := recipes[q.Recipe], map[int]int64{}
+	last := r.inputs - 1
+	if q.with() != nil {
+		fields[last] = q.With
+	}
+	var inputs []reference.Signal
 	for i, name := range q.Names() {
-		holds[i] = q.OwnHolds[name]
+		inputs = append(inputs, all[fields[i]])
+		holds[i] = firstHold(q.OwnHolds[name], q.InputHold, q.fieldHold(fields[i].Name))
+	}
+	if q.Recipe >= numberRecipes {
+		inputs[last] = isRun(all[fields[last].Text()])
 	}
 	return reference.Formula{
-		Named: r.named, Hold: q.InputHold, Holds: holds,
+		Named: r.named, Holds: holds,
 		Expr: func(in []float64) float64 { return r.value(in[0], in[min(1, len(in)-1)], in[len(in)-1], q.K) },
 		Where: func(in []float64) bool {
 			return r.holds == nil || r.holds(in[0], in[min(1, len(in)-1)], in[len(in)-1], q.K)
 		},
-	}
+	}.Derive(inputs...)
 }
 
-func (q *Question) addWanted(want Answer, name series.Series, s, binsOf reference.Signal) {
+func (q *Question) addWanted(want Answer, name series.Series, s, binsOf reference.Signal, hold int64) {
 	switch q.Kind {
 	case Chart:
 		g, l := q.chart(chart.Scope{}).Drawn(), chart.Line{Series: name}
@@ -208,25 +227,25 @@ func (q *Question) addWanted(want Answer, name series.Series, s, binsOf referenc
 			want.addWindow(name, "t", q.functions(), &w)
 		}
 	case Bins:
-		for _, w := range s.Bins(binsOf, q.Width, q.Start, q.End, q.Hold) {
+		for _, w := range s.Bins(binsOf, q.Width, q.Start, q.End, firstHold(q.Hold, q.fieldHold(q.Fields[2]))) {
 			want.addWindow(name, "bin", q.functions(), &w)
 		}
 	default:
-		q.addHeld(want, name, s)
+		q.addHeld(want, name, s, hold)
 	}
 }
 
 // addHeld shows a state of -0 as 0.
-func (q *Question) addHeld(want Answer, name series.Series, s reference.Signal) {
+func (q *Question) addHeld(want Answer, name series.Series, s reference.Signal, hold int64) {
 	if q.Kind == States {
-		for _, state := range s.States(q.Start, q.End, q.Hold, q.MinLength) {
+		for _, state := range s.States(q.Start, q.End, hold, q.MinLength) {
 			want.add(name, "start", state.Start)
 			want.add(name, "end", state.End)
 			want.addValues(name, "v", state.V+0)
 		}
 		return
 	}
-	for _, w := range s.HeldWindows(q.Start, q.End, q.Every, q.Hold) {
+	for _, w := range s.HeldWindows(q.Start, q.End, q.Every, hold) {
 		if q.Kind == Held {
 			want.addWindow(name, "t", q.functions(), &w.Window)
 			continue

@@ -18,6 +18,7 @@ func (q *Question) HTTP(snapshot string) (path string, body map[string]any) {
 	body = map[string]any{"series": []any{item}, "start": q.Start, "end": q.End, "snapshot": snapshot}
 	if q.Stored {
 		body["series"] = []string{q.selector()}
+		body["type"] = map[series.Kinds]string{series.OnlyNumbers: "number", series.OnlyText: "text"}[q.Kinds]
 	}
 	setUnlessZero(item, "hold", q.InputHold)
 	if len(q.OwnHolds) > 0 {
@@ -93,7 +94,7 @@ func (q *Question) Ask(ctx context.Context, gw Gateway, snapshot string, timeout
 
 func (q *Question) scope() (scope chart.Scope, err error) {
 	if scope.Start, scope.End = q.Start, q.End; q.Stored {
-		scope.Selectors = []string{q.selector()}
+		scope.Selectors, scope.Kinds = []string{q.selector()}, q.Kinds
 		return scope, nil
 	}
 	r, formulas := recipes[q.Recipe], influxql.Formulas{With: q.with(), Holds: q.OwnHolds}

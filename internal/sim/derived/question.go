@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
@@ -54,7 +55,12 @@ var recipes = []recipe{
 		3, 2, "$a + $b", "$c <= $k OR $a > $b AND $c > 0",
 		func(a, b, _, _ float64) float64 { return a + b }, func(a, b, c, k float64) bool { return c <= k || a > b && c > 0 },
 	},
+	{1, 1, "$a = 'RUN'", "", func(a, _, _, _ float64) float64 { return a }, nil},
+	{2, 1, "$a", "$b = 'RUN'", func(a, _, _, _ float64) float64 { return a }, func(_, b, _, _ float64) bool { return b == 1 }},
 }
+
+// numberRecipes is how many come before those whose last input is text.
+const numberRecipes = 10
 
 func truth(holds bool) float64 {
 	if holds {
@@ -78,6 +84,8 @@ type Question struct {
 
 	// The series are Fields[0] as it is stored, or else a recipe of the Fields.
 	Stored    bool
+	Kinds     series.Kinds // of those that are stored
+	Metadata  *cluster.Metadata
 	Devices   string // a selector that matches all of the raw points
 	Recipe    int
 	Fields    [3]string
@@ -107,7 +115,7 @@ func New(rng *rand.Rand, devices string, raw []chart.Line) (*Question, bool) {
 	req := awkward.Request(rng, line.T)
 	q := &Question{
 		Kind: oneOf(rng, oneOf(rng, Kinds...), oneOf(rng, Kinds...), Chart), Start: req.Start, End: req.End, Devices: devices,
-		Recipe: rng.IntN(len(recipes)), Method: req.Method, Points: min(req.Points, 1<<16), Gaps: req.GapNanos, Neighbours: rng.IntN(3) == 0,
+		Recipe: rng.IntN(numberRecipes), Method: req.Method, Points: min(req.Points, 1<<16), Gaps: req.GapNanos, Neighbours: rng.IntN(3) == 0,
 	}
 	q.Grid = q.Method != chart.LTTB && q.Points > 4 && rng.IntN(2) == 0
 	q.Stored = !slices.Contains([]Kind{Chart, Aggregate, Export}, q.Kind) && rng.IntN(3) == 0
@@ -171,7 +179,10 @@ func (q *Question) selector() string {
 }
 
 func (q *Question) functions() chart.Functions {
-	if q.Kind == Held {
+	switch {
+	case q.Kinds != series.OnlyNumbers:
+		return chart.SetOf(chart.Count, chart.First, chart.Last)
+	case q.Kind == Held:
 		return chart.AllFunctions | chart.SetOf(chart.TimeWeightedMean)
 	}
 	return chart.AllFunctions

@@ -8,12 +8,12 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// add is addAnyKind for a series of the kinds that the read wants. It leaves text undecided if that takes a file to tell.
+// add is addWanted for a series of the kinds that the read wants. It leaves text undecided if that takes a file to tell.
 func (c *choice) add(r *record) bool {
 	switch kinds := c.sel.Kinds; {
 	case kinds == nil:
 	case !series.IsText(r.name):
-		return *kinds == series.OnlyText || c.addAnyKind(r)
+		return *kinds == series.OnlyText || c.addWanted(r)
 	case *kinds == series.OnlyNumbers:
 		return true
 	case *kinds == series.NumbersElseText:
@@ -24,6 +24,18 @@ func (c *choice) add(r *record) bool {
 			return true
 		}
 	}
+	return c.addWanted(r)
+}
+
+// addWanted is addAnyKind for a series that the read selects, and for its enders if it wants those.
+func (c *choice) addWanted(r *record) bool {
+	if c.sel.Enders {
+		for _, name := range r.series().Enders() {
+			if ender := c.s.index.find(name); ender != nil && !c.addAnyKind(ender) {
+				return false
+			}
+		}
+	}
 	return c.addAnyKind(r)
 }
 
@@ -32,7 +44,7 @@ func (c *choice) addExact(name series.Series) bool {
 	x := &c.s.index
 	r := x.find(name)
 	if series.IsText(name.Name) {
-		return r == nil || c.addAnyKind(r)
+		return r == nil || c.addWanted(r)
 	}
 	if r != nil && !c.add(r) {
 		return false
@@ -59,7 +71,7 @@ func (c *choice) decideKinds() bool {
 			return false
 		}
 		for _, name := range names {
-			if !found[name] && !c.addAnyKind(c.undecided[name]) {
+			if !found[name] && !c.addWanted(c.undecided[name]) {
 				return false
 			}
 		}

@@ -43,6 +43,8 @@ type Selection struct {
 	Visit func([]View)
 	// Kinds, if not nil, narrows Selectors and Exact, which otherwise bring both the numbers and the text of a field.
 	Kinds *series.Kinds
+	// Enders has each series that Selectors or Exact stand for bring its series.Series.Enders too, even if it has no point in the span.
+	Enders bool
 	// HavePoints, which series.NumbersElseText needs, says which of some series have any at the index. It is never called under the lock.
 	HavePoints func([]series.Series) (map[series.Series]bool, error)
 	// Strings, if not nil, asks for Reading.Strings in place of views.
