@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
@@ -28,6 +27,8 @@ const (
 	TimeWeightedMean Function = "time_weighted_mean"
 	// Increase adds up a counter's rises from one point to the next, and so passes over its resets.
 	Increase Function = "increase"
+	// Coverage is the share of a window in which a value holds. It needs Previous.
+	Coverage Function = "coverage"
 	Median   Function = "median"
 	// The percentiles go by the nearest rank.
 	P5  Function = "p5"
@@ -52,9 +53,9 @@ type AggregateRequest struct {
 	// Each, with By, first reduces every series to one value for each window. Functions then go across the series of a group.
 	Each Function
 	// Previous has each point's value hold until the next, and needs a Start and an End. TimeWeightedMean is then that of the held
-	// value, and a window comes if a value holds in it. Where its Count is zero, so are its other functions.
+	// value, and a window comes if a value holds in it. Where its Count is zero, so are its functions of points.
 	Previous bool
-	Hold     time.Duration // the longest that a value holds, with Previous or Bins; 0 is no limit
+	Hold     time.Duration // the longest that a value holds, with Previous or Bins; see Forever
 	Bins     Bins          // in place of windows
 }
 
@@ -84,6 +85,7 @@ type Windows struct {
 
 	TimeWeightedMean []float64 `json:"time_weighted_mean,omitempty"`
 	Increase         Sums      `json:"increase,omitempty"`
+	Coverage         []float64 `json:"coverage,omitempty"`
 	Median           []float64 `json:"median,omitempty"`
 	P5               []float64 `json:"p5,omitempty"`
 	P10              []float64 `json:"p10,omitempty"`
@@ -116,6 +118,8 @@ func (w *Windows) Column(f Function) (values []float64, times []int64) {
 		values = w.TimeWeightedMean
 	case Increase:
 		values = w.Increase
+	case Coverage:
+		values = w.Coverage
 	case Median:
 		values = w.Median
 	case P5:
@@ -171,7 +175,6 @@ func (c *Client) Aggregate(ctx context.Context, req *AggregateRequest) (*Aggrega
 	if err := result.decode(r.body.Bytes()); err != nil {
 		return nil, fmt.Errorf("decode the aggregates from %s: %w", r.node.url, err)
 	}
-	result.Series = slices.DeleteFunc(result.Series, func(w Windows) bool { return req.leavesOut(w.Series) })
 	return result, nil
 }
 

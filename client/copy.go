@@ -40,9 +40,7 @@ type CopyOptions struct {
 // after others were written, it ends the output so that a reader fails too.
 func (c *Client) Copy(ctx context.Context, w io.Writer, q Query, opts CopyOptions) error {
 	p, out := q.pager(), &joiner{to: w, format: opts.Format}
-	if _, isChart := q.(*ChartRequest); !isChart && len(p.whole.Series) == 0 && opts.Format >= FlatCSV {
-		p.whole.Type = cmp.Or(p.whole.Type, numbers) // or only some pages might have columns of text
-	}
+	p.sameColumns = opts.Format >= FlatCSV
 	if opts.Format < FlatCSV {
 		p.step = 0 // these have each series once
 	}

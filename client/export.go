@@ -96,7 +96,7 @@ func (c *Client) keepSnapshot(ctx context.Context, snapshot string, wanted func(
 }
 
 func (e *Export) open() error {
-	path, scope := exportPath+"?types=true&type="+url.QueryEscape(string(cmp.Or(e.scope.Type, numbers))), e.scope
+	path, scope := exportPath+"?types=true&type="+url.QueryEscape(string(cmp.Or(e.scope.Type, All))), e.scope
 	scope.Type = "" // an older node refuses it in the body
 	if e.delivered > 0 {
 		last, err := json.Marshal(struct {

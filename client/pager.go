@@ -33,6 +33,10 @@ type pager struct {
 	wholeDevices bool
 	// inRange says that only a point in the range brings a series.
 	inRange bool
+	// takesText says that the request brings text if it names no Type.
+	takesText bool
+	// sameColumns says that the pages are tables, which must all have columns for text if one has.
+	sameColumns bool
 	// step, if not zero, lets one series be divided at multiples of it.
 	step int64
 	// ask gets one page, and passes it on.
@@ -60,6 +64,11 @@ func (p *pager) run(ctx context.Context) error {
 	defer cancel()
 	go p.client.keepSnapshot(ctx, fixed.Snapshot, func() bool { return true })
 
+	if p.sameColumns && p.takesText && p.whole.Type == "" {
+		if p.whole.Type, err = p.typeOfPages(ctx); err != nil {
+			return err
+		}
+	}
 	if p.names, err = p.values(ctx, series.NameLabel, nil); err != nil {
 		return err
 	}
@@ -72,6 +81,24 @@ func (p *pager) run(ctx context.Context) error {
 		return p.divide(ctx, nil, p.labels, refusal)
 	}
 	return p.divide(ctx, nil, append([]string{series.NameLabel}, p.labels...), refusal)
+}
+
+// typeOfPages returns All if the answer may have text, and otherwise no type.
+func (p *pager) typeOfPages(ctx context.Context) (Type, error) {
+	f := p.filter(nil, nil)
+	f.Type, f.Limit = Text, 1
+	for _, s := range p.whole.Series {
+		f.Selectors = append(f.Selectors, Series{Name: s.Name}.String())
+	}
+	slices.Sort(f.Selectors)
+	if f.Selectors = slices.Compact(f.Selectors); len(f.Selectors) == 0 {
+		return "", nil
+	}
+	found, err := p.client.LabelValues(ctx, series.NameLabel, f)
+	if err != nil || len(found.Names) == 0 {
+		return "", err
+	}
+	return All, nil
 }
 
 // divide asks for the series that some matchers pick, which have been refused together.

@@ -16,11 +16,13 @@ type Query interface {
 }
 
 func (r *ChartRequest) pager() *pager  { return &pager{whole: r.Scope} }
-func (r *StatesRequest) pager() *pager { return &pager{whole: r.Scope} }
+func (r *StatesRequest) pager() *pager { return &pager{whole: r.Scope, takesText: true} }
 
 func (r *AggregateRequest) pager() *pager {
 	p := &pager{whole: r.Scope, by: r.By, inRange: !r.Previous}
-	needsOtherWindows := func(f Function) bool { return f == TimeWeightedMean || f == Increase }
+	needsNumbers := func(f Function) bool { return f != Count && f != First && f != Last }
+	p.takesText = r.Each == "" && !slices.ContainsFunc(r.Functions, needsNumbers)
+	needsOtherWindows := func(f Function) bool { return f == TimeWeightedMean || f == Increase || f == Coverage }
 	if r.Period+r.Timezone == "" && r.Every > 0 && !slices.ContainsFunc(r.Functions, needsOtherWindows) && !needsOtherWindows(r.Each) {
 		p.step = int64(r.Every)
 	}

@@ -20,16 +20,16 @@ type Series struct {
 	Type   Type              `json:"type,omitempty"` // Text, or empty for numbers; but see Deletion
 }
 
-// Type chooses between a field's numbers and its text, which are two series. Left empty, it means the numbers.
+// Type chooses between a field's numbers and its text, which are two series. Left empty, it means both in an export, in
+// states, and in an aggregate of only Count, First and Last. Elsewhere it means the numbers.
 type Type string
 
 // The other choices.
 const (
-	Text Type = "text"
-	All  Type = "all"
+	Number Type = "number"
+	Text   Type = "text"
+	All    Type = "all"
 )
-
-const numbers Type = "number"
 
 func publicSeries(s series.Series) Series {
 	public := Series{Name: series.Field(s.Name), Labels: maps.Collect(series.Labels(s.Device))}
@@ -78,7 +78,7 @@ type Filter struct {
 }
 
 func (f Filter) query() url.Values {
-	q := url.Values{"match": f.Selectors, "type": {string(cmp.Or(f.Type, numbers))}}
+	q := url.Values{"match": f.Selectors, "type": {string(cmp.Or(f.Type, Number))}}
 	for name, value := range map[string]string{"start": string(f.Start), "end": string(f.End), "snapshot": f.Snapshot, "within": f.Within, "after": f.After} {
 		if value != "" {
 			q.Set(name, value)

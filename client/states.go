@@ -4,9 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
+	"math"
 	"time"
 )
+
+// Forever is the hold that has no limit. A hold of 0 is the one that the cluster has stored for the field, or else Forever.
+const Forever time.Duration = math.MaxInt64
 
 // Derived is a formula in InfluxQL's syntax. It gives a series for each device that Devices matches, with that device's labels.
 type Derived struct {
@@ -16,7 +19,7 @@ type Derived struct {
 
 	Where string            `json:"where,omitempty"` // if not empty, there are points only while this is true
 	With  map[string]string `json:"with,omitempty"`  // binds names to selectors that each match one series, of any device
-	Hold  time.Duration     `json:"hold,omitempty"`  // the longest that an input's value holds; 0 is no limit
+	Hold  time.Duration     `json:"hold,omitempty"`  // the longest that an input's value holds; see Forever
 	// Holds gives some of the names in Expr and Where a limit of their own, in place of Hold.
 	Holds map[string]time.Duration `json:"holds,omitempty"`
 }
@@ -24,7 +27,7 @@ type Derived struct {
 // StatesRequest asks when each series in a Scope held which value. It needs a Start and an End.
 type StatesRequest struct {
 	Scope
-	Hold      time.Duration // the longest that a point's value holds; 0 is no limit
+	Hold      time.Duration // the longest that a point's value holds; see Forever
 	MinLength time.Duration // drops the shorter spans
 	// With Every or Period, the answer has the time in each state for each window. These are as in an AggregateRequest.
 	Every            time.Duration
@@ -69,7 +72,6 @@ func (c *Client) States(ctx context.Context, req *StatesRequest) (*States, error
 	if err := json.Unmarshal(r.body.Bytes(), result); err != nil {
 		return nil, fmt.Errorf("decode the states from %s: %w", r.node.url, err)
 	}
-	result.Series = slices.DeleteFunc(result.Series, func(t Timeline) bool { return req.leavesOut(t.Series) })
 	return result, nil
 }
 

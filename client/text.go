@@ -3,13 +3,7 @@ package client
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
 )
-
-// leavesOut reports whether a series is text that a node has sent only because its field has no numbers.
-func (s *Scope) leavesOut(found Series) bool {
-	return found.Type == Text && s.Type == "" && !slices.ContainsFunc(s.Series, func(named Series) bool { return named.Name == found.Name })
-}
 
 // textType is in the JSON of a series only if that is of text, or has such a label.
 var textType = []byte(`"type":"text"`)

@@ -24,10 +24,10 @@ type aggregateCommand struct {
 	Every     string            `placeholder:"LENGTH" help:"The length of the windows, such as 10m, 1d, 1w, 3mo or 1y (default: one window)."`
 	By        []string          `placeholder:"LABEL" env:"-" help:"Merge the series that share their name and these labels."`
 	Merge     bool              `env:"-" help:"Merge all series that share their name."`
-	Functions []client.Function `enum:"count,sum,mean,min,max,first,last,time_weighted_mean,increase,p5,p10,p25,median,p75,p90,p95" default:"count,mean,min,max,last" help:"Any of ${enum}."`
+	Functions []client.Function `enum:"count,sum,mean,min,max,first,last,time_weighted_mean,increase,coverage,p5,p10,p25,median,p75,p90,p95" default:"count,mean,min,max,last" help:"Any of ${enum}."`
 	Each      client.Function   `placeholder:"FUNCTION" env:"-" help:"First reduce each series to this for every window. The functions then go across the series that are merged."`
-	Held      bool              `env:"-" help:"Have each value hold until the next point, so that time_weighted_mean is that of the held value. Needs --start and --end."`
-	Hold      longDuration      `placeholder:"DURATION" env:"-" help:"The longest that a value holds, with --held or --bins-of."`
+	Held      bool              `env:"-" help:"Have each value hold until the next point, so that time_weighted_mean is that of the held value, and coverage the share of the time in which one holds. Needs --start and --end."`
+	Hold      holdFlag          `placeholder:"DURATION" env:"-" help:"The longest that a value holds, or forever, with --held or --bins-of (default: its field's stored hold)."`
 	BinsOf    string            `placeholder:"FIELD" and:"bins" env:"-" help:"Group the points by this field of their device, and not by time."`
 	BinWidth  float64           `placeholder:"WIDTH" and:"bins" env:"-" help:"Bin N has the values of that field from N times this on."`
 	Format    string            `short:"f" enum:"table,csv,json,arrow" default:"table" env:"-" help:"table, csv, json or arrow."`
@@ -36,7 +36,7 @@ type aggregateCommand struct {
 	Snapshot string        `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
 	Timeout  time.Duration `placeholder:"5s" help:"How long the cluster may try to reach the data."`
 	Timezone zoneFlag      `placeholder:"ZONE" help:"The zone whose clocks and calendar the windows follow, and in which to show times (default: UTC)."`
-	Type     client.Type   `enum:",text,all" default:"" env:"-" help:"Take the text of the fields, or all, and not only their numbers. Text has count, first and last."`
+	Type     client.Type   `enum:",all,number,text" default:"" env:"-" help:"Which series of a field: all, number or text (default: all for count, first and last alone, or else number)."`
 }
 
 func (*aggregateCommand) Help() string {

@@ -14,7 +14,7 @@ type formulaFlags struct {
 	Where     string            `group:"Formulas" placeholder:"CONDITION" env:"-" help:"Keep its points only while this holds, such as \"mode = 'RUN'\"."`
 	With      map[string]string `group:"Formulas" placeholder:"NAME=SELECTOR" mapsep:"none" env:"-" help:"Bind a name in it to one series of any device. May be repeated."`
 	Name      string            `group:"Formulas" env:"-" help:"The name of its series (default: formula)."`
-	InputHold longDuration      `group:"Formulas" placeholder:"DURATION" env:"-" help:"The longest that a value of its inputs holds (default: until the next point)."`
+	InputHold holdFlag          `group:"Formulas" placeholder:"DURATION" env:"-" help:"The longest that a value of its inputs holds, or forever (default: each field's stored hold)."`
 }
 
 // apply turns the selectors of a scope into the formula's devices.

@@ -17,7 +17,7 @@ type statesCommand struct {
 	rangeFlags
 	formulaFlags
 	Every     string       `placeholder:"LENGTH" env:"-" help:"Give the time in each state for windows of this length, such as 1d or 1mo, and not the spans."`
-	Hold      longDuration `placeholder:"DURATION" env:"-" help:"The longest that a value holds (default: until the next point)."`
+	Hold      holdFlag     `placeholder:"DURATION" env:"-" help:"The longest that a value holds, or forever (default: its field's stored hold)."`
 	MinLength longDuration `placeholder:"DURATION" env:"-" help:"Leave out shorter spans."`
 	Format    string       `short:"f" enum:"table,csv,json,arrow" default:"table" env:"-" help:"table, csv, json or arrow."`
 	flatFlags

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/prometheus/common/model"
 
+	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
@@ -50,6 +51,20 @@ func (d *longDuration) UnmarshalText(text []byte) error {
 }
 
 func (d longDuration) String() string { return model.Duration(d).String() }
+
+// holdFlag is a longDuration, or forever.
+type holdFlag time.Duration
+
+func (h *holdFlag) UnmarshalText(text []byte) error {
+	if string(text) == "forever" {
+		*h = holdFlag(client.Forever)
+		return nil
+	}
+	if (*longDuration)(h).UnmarshalText(text) != nil {
+		return fmt.Errorf("%q is neither forever nor a positive duration such as 90s, 12h or 30d", text)
+	}
+	return nil
+}
 
 func quantity[N int | int64](n N, noun string) string {
 	return humanize.Comma(int64(n)) + " " + english.PluralWord(int(n), noun, "")

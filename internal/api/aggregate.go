@@ -73,7 +73,7 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 		return nil, badField("functions", "increase and time_weighted_mean need a request each")
 	}
 	if !req.Functions.SuitText() || req.Each != 0 {
-		if req.Kinds = series.OnlyNumbers; namesText(scope) {
+		if req.Kinds = series.OnlyNumbers; in.namesText(scope) {
 			return nil, badField("functions", "text has only count, first and last")
 		}
 	}
@@ -98,7 +98,7 @@ func (in *aggregateJSON) parseEach(req *chart.AggregateRequest) error {
 
 // parseHolding reads the fields that are about held values.
 func (in *aggregateJSON) parseHolding(req *chart.AggregateRequest) (err error) {
-	if req.Hold, err = parseLength(in.Hold, "hold"); err != nil {
+	if req.Hold, err = parseHold(in.Hold, "hold"); err != nil {
 		return err
 	}
 	switch req.Previous = in.Interpolate == "previous"; {
@@ -194,8 +194,8 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 	}
 	setSpentHeaders(w.Header(), answer.Snapshot, answer.Cost, time.Since(start))
 	if opts := tableOf(r); opts != nil {
-		table := flat.OfAggregates(answer, wantsText(&req.Scope))
-		if opts.wide && (req.Kinds == series.NumbersAndText || flat.HasBothKinds(table.Series)) {
+		table := flat.OfAggregates(answer, body.typeHasText())
+		if opts.wide && (body.Type == "all" || flat.HasBothKinds(table.Series)) {
 			table = table.KindsApart()
 		}
 		return s.sendFlat(w, opts, table, answer.Release)

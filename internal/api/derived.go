@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/influxql"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -83,7 +84,7 @@ func (l *selectorList) addDerived(item *itemJSON, place string) (err error) {
 			return badField(place, "%v", err)
 		}
 	}
-	if d.Hold, err = parseLength(item.Hold, place+".hold"); err != nil {
+	if d.Hold, err = parseHold(item.Hold, place+".hold"); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(item.Holds)) {
@@ -105,11 +106,23 @@ func (l *selectorList) addDerived(item *itemJSON, place string) (err error) {
 func parseHolds(texts map[string]scalar, place string) (holds map[string]int64, err error) {
 	holds = map[string]int64{}
 	for _, name := range slices.Sorted(maps.Keys(texts)) {
-		if holds[name], err = parseLength(texts[name], fmt.Sprintf("%s.holds.%.64s", place, name)); err != nil {
+		if holds[name], err = parseHold(texts[name], fmt.Sprintf("%s.holds.%.64s", place, name)); err != nil {
 			return nil, err
 		}
 	}
 	return holds, nil
+}
+
+// parseHold is parseLength for a hold, which may also be forever.
+func parseHold(text scalar, field string) (int64, error) {
+	if text == "forever" {
+		return cluster.HoldForever, nil
+	}
+	nanos, err := parseLength(text, field)
+	if err != nil {
+		return 0, badField(field, "%.32q is not \"forever\", a positive duration such as \"10m\", or a positive integer of nanoseconds", text)
+	}
+	return nanos, nil
 }
 
 // parseLength reads a field that is a positive duration. It returns zero for one that was left out.

@@ -117,10 +117,10 @@ func (s *server) export(w *response, r *http.Request) error {
 	}
 	defer s.exports.remove(scope.Client)
 	s.Trail.Note(r.Context(), r.RemoteAddr, "export", spellOut(scope))
-	return s.streamExport(w, r, querier, scope)
+	return s.streamExport(w, r, querier, scope, scope.Kinds != series.OnlyNumbers || body.namesText(scope))
 }
 
-func (s *server) streamExport(w *response, r *http.Request, querier Querier, scope *chart.Scope) (err error) {
+func (s *server) streamExport(w *response, r *http.Request, querier Querier, scope *chart.Scope, mayHaveText bool) (err error) {
 	var layout *flat.Layout
 	table := tableOf(r)
 	if table != nil {
@@ -136,7 +136,7 @@ func (s *server) streamExport(w *response, r *http.Request, querier Querier, sco
 		out, finish = c, c.Close
 	}
 	var rows textRows
-	if scope.Kinds != series.OnlyNumbers || namesText(scope) {
+	if mayHaveText {
 		scope.Text = &rows
 	}
 	err = querier.Export(r.Context(), scope, func(snapshot string) error {

@@ -26,10 +26,12 @@ func setKinds(scope *chart.Scope, stated string, usual series.Kinds) error {
 	return nil
 }
 
+// typeHasText reports whether a request's type asks for text. Its table then has columns for text even if the answer has none.
+func (in *scopeJSON) typeHasText() bool { return in.Type == "text" || in.Type == "all" }
+
 // namesText reports whether a request asks for text in so many words.
-func namesText(scope *chart.Scope) bool {
-	return scope.Kinds == series.OnlyText || scope.Kinds == series.NumbersAndText ||
-		slices.ContainsFunc(scope.Exact, func(s series.Series) bool { return series.IsText(s.Name) })
+func (in *scopeJSON) namesText(scope *chart.Scope) bool {
+	return in.typeHasText() || slices.ContainsFunc(scope.Exact, func(s series.Series) bool { return series.IsText(s.Name) })
 }
 
 // textRows is the chart.TextSink of an export.

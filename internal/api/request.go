@@ -197,7 +197,7 @@ func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 			return nil, orBadRequest(err, where)
 		}
 	}
-	return scope, cmp.Or(selectors.narrow(in.Within), setKinds(scope, in.Type, series.NumbersElseText))
+	return scope, cmp.Or(selectors.narrow(in.Within), setKinds(scope, in.Type, series.NumbersAndText))
 }
 
 // selectorList prices selectors and patterns as it adds them to a scope, so that a request is refused before they are all compiled.

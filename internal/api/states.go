@@ -24,7 +24,7 @@ func (in *statesJSON) parse(now time.Time) (*chart.StatesRequest, error) {
 		return nil, err
 	}
 	req := &chart.StatesRequest{Scope: *scope}
-	if req.Hold, err = parseLength(in.Hold, "hold"); err != nil {
+	if req.Hold, err = parseHold(in.Hold, "hold"); err != nil {
 		return nil, err
 	}
 	if length, err := chart.ParseDuration(string(in.MinLength)); err == nil && length == 0 {
@@ -56,7 +56,7 @@ func (s *server) states(w *response, r *http.Request) error {
 	}
 	setSpentHeaders(w.Header(), answer.Snapshot, answer.Cost, time.Since(start))
 	if opts := tableOf(r); opts != nil {
-		return s.sendFlat(w, opts, flat.OfStates(answer, wantsText(&req.Scope)), answer.Release)
+		return s.sendFlat(w, opts, flat.OfStates(answer, body.typeHasText()), answer.Release)
 	}
 	sendTable(s, w, answer, len(answer.V), chartjson.WriteStates, arrowio.WriteStates, answer.Release)
 	return nil

@@ -16,7 +16,6 @@ import (
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/api/flat"
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/zones"
 )
@@ -125,10 +124,6 @@ func bodyOf(params url.Values) ([]byte, error) {
 		}
 	}
 	return json.Marshal(body)
-}
-
-func wantsText(scope *chart.Scope) bool {
-	return scope.Kinds == series.OnlyText || scope.Kinds == series.NumbersAndText
 }
 
 func sortedUnion(a, b []string) []string {

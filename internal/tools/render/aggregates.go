@@ -91,10 +91,11 @@ func appendCells(cells []string, s *client.Windows, f client.Function, k int, zo
 		return append(cells, strconv.FormatInt(s.Count[k], 10))
 	}
 	values, times := s.Column(f)
-	if s.Count != nil && s.Count[k] == 0 && f != client.Sum && f != client.TimeWeightedMean {
+	needsPoint := f != client.Sum && f != client.TimeWeightedMean && f != client.Coverage
+	if s.Count != nil && s.Count[k] == 0 && needsPoint {
 		return append(cells, make([]string, 1+min(1, len(times)))...)
 	}
-	if s.Type == client.Text {
+	if s.Type == client.Text && f != client.Coverage {
 		all := s.FirstText
 		if f == client.Last {
 			all = s.LastText
