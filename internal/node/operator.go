@@ -38,6 +38,9 @@ func (n *Node) ChangeNode(ctx context.Context, change admin.NodeChange) error {
 	var edit func(*cluster.Topology, cluster.NodeID) error
 	switch change.Action {
 	case admin.Drain:
+		if err := n.checkRoomToDrain(ctx, t, member); err != nil {
+			return err
+		}
 		edit = control.Drain
 	case admin.Undrain:
 		return n.Control.Decide(ctx, func(t *cluster.Topology) error { return control.Undrain(t, member.ID) })
@@ -71,6 +74,9 @@ func lastNamed(t *cluster.Topology, name string) (cluster.Node, bool) {
 func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member cluster.Node) error {
 	if member.State == cluster.Active {
 		return fmt.Errorf("%s %w: it is active", member.Name, ErrNotDrained)
+	}
+	if why := n.unplaced(ctx, t); why != "" && !member.VoterOnly {
+		return fmt.Errorf("%s %w: %s", member.Name, ErrNotDrained, why)
 	}
 	if count := control.ReplicasOn(t, member.ID); count > 0 {
 		return fmt.Errorf("%s %w: it has %d replicas%s", member.Name, ErrNotDrained, count, holdUp(t, n.survey(ctx, t, false), member.ID))

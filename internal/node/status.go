@@ -87,6 +87,9 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 	t := n.Control.Topology()
 	s := report(t, n.hear(ctx, t, silences), n.survey(ctx, t, true))
 	n.addTroublesOfDead(ctx, t, s)
+	if why := n.unplaced(ctx, t); why != "" {
+		s.Problems = append(s.Problems, why)
+	}
 	return n.withOffload(ctx, n.withStandby(t, s))
 }
 

@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple command request heartbeat echo silences testimony groupRequest claim
-//msgp:vartuple news
+//msgp:vartuple news IndexReport IndexSize
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -91,6 +91,18 @@ var (
 	methodSilences  = rpc.NewMethod[rpc.Empty, silences]("control.Silences")
 	methodGossip    = rpc.NewMethod[request, news]("control.Gossip") // any two nodes swap what they have heard
 )
+
+// IndexReport is what a node has for the indexes of all its home replicas, and what each takes.
+type IndexReport struct {
+	Memory  int64
+	Indexes []IndexSize
+}
+
+// IndexSize is the bytes of one.
+type IndexSize struct {
+	Group cluster.GroupID
+	Bytes int64
+}
 
 // must drops the error of generated code that only appends to a buffer.
 func must(data []byte, err error) []byte {

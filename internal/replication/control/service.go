@@ -28,7 +28,8 @@ type Service struct {
 	covers batcher[[]cluster.Position, struct{}]
 	wake   sched.Signal // the warden has work
 
-	roll *liveness.Roll
+	roll     *liveness.Roll
+	surveyed indexSurvey // only the warden uses it
 
 	mu     locks.Mutex[Service]
 	heard  map[cluster.NodeID]sighting

@@ -138,15 +138,16 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 	if placement.FormCells(t) {
 		return true, false
 	}
+	indexes := s.indexes(ctx, t)
 	defer func(wanted []cluster.Node) { t.Nodes = wanted }(t.Nodes)
 	t.Nodes = s.asAlive(t)
 	wish := t.Next()
-	placement.Rebalance(wish, len(t.Groups)+1, func(cluster.GroupID) bool { return true })
+	placement.Rebalance(wish, indexes, len(t.Groups)+1, func(cluster.GroupID) bool { return true })
 	ids := slices.DeleteFunc(t.GroupIDs(), func(id cluster.GroupID) bool {
 		return len(t.Group(id).Leaving) == 0 && reflect.DeepEqual(t.Group(id), wish.Group(id)) && !hasDeadSecond(t, t.Group(id))
 	})
 	if len(ids) == 0 {
-		return false, true
+		return false, placement.Unplaced(t, indexes) == 0 // room may come with no change of the topology
 	}
 	states, views := make([]progress, len(ids)), make([][]route.Replica, len(ids))
 	_ = sched.Each(s.cfg.Runtime, len(ids), surveyWidth, func(i int) error {
@@ -176,7 +177,7 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 			limit--
 		}
 	}
-	return placement.Rebalance(t, limit, func(id cluster.GroupID) bool { return movable[id] }) || changed, false
+	return placement.Rebalance(t, indexes, limit, func(id cluster.GroupID) bool { return movable[id] }) || changed, false
 }
 
 // progress is how far a group is from its layout.

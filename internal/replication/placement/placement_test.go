@@ -45,7 +45,7 @@ func checkCopies(t *testing.T, top *cluster.Topology, nodes []cluster.NodeID) {
 
 // settle completes each move at once, and returns how many there were.
 func settle(t *testing.T, top *cluster.Topology) (moves int) {
-	for round := 0; Rebalance(top, 2, func(cluster.GroupID) bool { return true }); round++ {
+	for round := 0; Rebalance(top, nil, 2, func(cluster.GroupID) bool { return true }); round++ {
 		started := 0
 		for _, id := range top.GroupIDs() {
 			started += len(top.Group(id).Leaving)
@@ -100,7 +100,7 @@ func TestReplicasAndLeadersAreEven(t *testing.T) {
 		if slices.Max(replicas)-slices.Min(replicas) > 1 || slices.Max(leads)-slices.Min(leads) > 2 {
 			t.Errorf("%v: replicas %v, leads %v", size, replicas, leads)
 		}
-		if Rebalance(top, 100, func(cluster.GroupID) bool { return true }) {
+		if Rebalance(top, nil, 100, func(cluster.GroupID) bool { return true }) {
 			t.Errorf("%v: a new cluster is not at rest", size)
 		}
 	}

@@ -56,11 +56,12 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 }
 
 // Rebalance changes an unpublished topology by one step towards copies on active nodes, in different
-// domains, evenly spread. It moves one replica of a group at a time, and only if movable allows.
+// domains, evenly spread. It moves one replica of a group at a time, and only if indexes and movable allow.
 // Urgent moves come first. It starts at most limit, and reports whether it changed anything. The replicas of dead nodes
 // wait for no other moves, which may never end, so a few of them are replaced whatever the limit.
-func Rebalance(t *cluster.Topology, limit int, movable func(cluster.GroupID) bool) bool {
+func Rebalance(t *cluster.Topology, indexes *Indexes, limit int, movable func(cluster.GroupID) bool) bool {
 	p := newPlanner(t)
+	p.indexes = newIndexPlan(t, indexes)
 	moved := map[cluster.GroupID]bool{}
 	steps := []func(cluster.GroupID) bool{p.rebuild, p.trim, p.repair, p.separate, p.gather}
 	// The heaviest nodes give first, or a node that gave would have to be filled again.
@@ -88,11 +89,12 @@ type planner struct {
 	load     []int // replicas, by NodeID
 	inDomain []int // replicas, by domain
 	size     []int // active nodes, by domain
+	indexes  *indexPlan
 }
 
 func newPlanner(t *cluster.Topology) *planner {
 	n := len(t.Nodes) + 1
-	p := &planner{t, activeNodes(t), domainsOf(t), make([]int, n), make([]int, n), make([]int, n)}
+	p := &planner{t, activeNodes(t), domainsOf(t), make([]int, n), make([]int, n), make([]int, n), nil}
 	for _, g := range t.GroupIDs() {
 		for _, id := range t.Group(g).Replicas {
 			p.count(id, 1)
@@ -144,7 +146,8 @@ func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID 
 		} else if p.t.Node(n).VoterOnly {
 			cost[1] = -1
 		}
-		if best == 0 || slices.Compare(cost[:], bestCost[:]) < 0 {
+		better := best == 0 || slices.Compare(cost[:], bestCost[:]) < 0
+		if better && (slices.Contains(group.Leaving, n) || p.indexes.allows(g, n)) {
 			best, bestCost = n, cost
 		}
 	}
@@ -160,6 +163,7 @@ func (p *planner) replace(id cluster.GroupID, old, n cluster.NodeID) bool {
 	g := p.t.Group(id)
 	g.Replicas = append(without(g.Replicas, old), n)
 	p.count(n, 1)
+	p.indexes.move(id, old, n)
 	if slices.Contains(g.Leaving, n) { // its move is taken back
 		g.Leaving = without(g.Leaving, n)
 	}

@@ -32,13 +32,15 @@ type roomFound struct {
 
 // passingShortage returns an error if a repeat of a part may find the room that it lacks. Senders drop the points that
 // are refused, and repeat a write that fails. The part must not be logged then: it would be seen in pieces.
-func (r *replica) passingShortage(room *roomFound) error {
+func (r *replica) passingShortage(part []byte, room *roomFound) error {
 	var until string
 	switch {
 	case room.noSeries && r.roomIsComing():
 		until = "its expired series have left it"
 	case room.noSeries && r.reliefIsComing():
 		until = "other groups have taken some of its devices"
+	case room.noSeries && r.spreadMakesRoom(part, room):
+		until = "all nodes are up, and its replicas have moved"
 	default:
 		return nil
 	}

@@ -223,7 +223,7 @@ func (r *replica) beginStep(ctx context.Context, step *stagedStep, begin *state.
 		return nil, err
 	}
 	defer r.arriving.release(room)
-	if err := r.passingShortage(room); err != nil {
+	if err := r.passingShortage(part, room); err != nil {
 		return nil, err
 	}
 	if !r.state.Fits(begin.Define, &state.Write{MaxSeries: room.maxSeries}) {

@@ -22,7 +22,9 @@ func (s *Service) announceShare() { s.Host.SetShare(s.HeadBytes / int64(len(s.re
 
 // indexLimit is one and a half shares of the member that has least memory. The head may take as much, and
 // both together two.
-func (r *replica) indexLimit() int64 { return r.svc.Host.Share(r.group) * 3 / 2 }
+func (r *replica) indexLimit() int64 { return indexPart(r.svc.Host.Share(r.group)) }
+
+func indexPart(share int64) int64 { return share * 3 / 2 }
 
 // indexBytes includes what each file takes, which nothing but merges and expiry can lessen.
 func (r *replica) indexBytes() int64 {

@@ -103,6 +103,7 @@ type Service struct {
 	manifests manifestCaches
 	wake      sched.Signal // some replica's head wants sealing
 	upkeep    *upkeep.Node
+	unsettled atomic.Pointer[unsettled]
 	layout    atomic.Pointer[placement.Layout]
 
 	processClock func() uint64 // see moment
@@ -156,6 +157,7 @@ func New(cfg Config) *Service {
 	leaders.FenceMethod.Handle(cfg.Net, s.serveFence)
 	leaders.PositionMethod.Handle(cfg.Net, s.servePosition)
 	leaders.SummaryMethod.Handle(cfg.Net, s.serveSummary)
+	control.IndexMethod.Handle(cfg.Net, s.serveIndexes)
 	repair.InventoryMethod.Handle(cfg.Net, s.serveInventory)
 	repair.HoldersMethod.Handle(cfg.Net, s.serveHolders)
 	repair.ReleaseMethod.Handle(cfg.Net, s.serveRelease)
@@ -182,6 +184,7 @@ func (s *Service) Run(ctx context.Context) {
 		for _, r := range replicas {
 			r.patrol(ctx)
 		}
+		s.noteUnsettled()
 		_ = s.Runtime.Wait(ctx, s.wake, sched.Beat(s.Runtime, patrolEvery))
 	}
 }

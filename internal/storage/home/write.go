@@ -128,7 +128,7 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 		return nil, err
 	}
 	defer r.arriving.release(room)
-	if err := r.passingShortage(room); err != nil {
+	if err := r.passingShortage(part, room); err != nil {
 		return nil, err
 	}
 	entry, far := r.entryFor(header, lookups, hits[0], room), r.spreadOf(part, lookups)
