@@ -11,7 +11,7 @@ FUZZTIME ?= 10s
 SEEDS ?= 1-10000
 
 .PHONY: build install-tools lint lint-go lint-scripts lint-page quick test test-go test-page mixed race \
-	generate current cross arm64 fuzz simulate mutants bench
+	generate current cross arm64 fuzz simulate fresh-seeds mutants bench
 
 build:
 	go build ./cmd/shardline
@@ -42,10 +42,10 @@ quick:
 test: test-go test-page
 
 test-go:
-	go test -tags checked -timeout 1h ./...
+	go test -tags checked -timeout 1h $(if $(SHARDLINE_CORES),-exec $(CURDIR)/scripts/run-test-binary.sh) ./...
 
 test-page:
-	npm --prefix $(page) test --silent
+	scripts/test-page.sh
 
 mixed:
 	scripts/mixed-releases.sh
@@ -60,10 +60,7 @@ generate:
 	npm --prefix $(page) run --silent build
 
 current:
-	go mod tidy -diff
-	go mod tidy -C experiments -diff
-	before=$$(git diff | cksum); go generate ./... >/dev/null; \
-	[[ $$(git diff | cksum) == "$$before" ]] || { git diff --stat; echo "generated code was out of date"; exit 1; }
+	scripts/current.sh
 
 cross:
 	for target in linux/arm64 darwin/amd64 darwin/arm64; do \
@@ -81,6 +78,11 @@ fuzz:
 
 simulate:
 	SHARDLINE_SEEDS=$(SEEDS) go test -tags checked -timeout 0 -run 'TestSimulation$$' ./internal/sim/promises ./internal/replication/consensus
+
+# The seeds follow from the code, so each change gets new ones, and a run can be repeated.
+fresh-seeds:
+	first=$$((10000 + 16#$$(git rev-parse HEAD:internal | cut -c-7))); seeds=$$first-$$((first + 199)); echo "seeds $$seeds"; \
+	SHARDLINE_SEEDS=$$seeds go test -tags checked -run '^Test(Simulation|Deletes)$$' ./internal/sim/promises ./internal/replication/consensus
 
 mutants:
 	scripts/mutants.sh

@@ -12,7 +12,7 @@ go build -race -tags checked -o "$work/shardline" ./cmd/shardline
 go build -o "$work/check" ./check
 
 status=0
-GORACE="log_path=$work/race" "$work/check" local --binary "$work/shardline" --dir "$work/run" --slow-nodes \
+GORACE="log_path=$work/race" scripts/own-cores.sh race "$work/check" local --binary "$work/shardline" --dir "$work/run" --slow-nodes \
   --nodes 4 --rounds 1 --rate 20 --fault kill,pause,cut-off,old-disk,damaged-slices,retention || status=$?
 
 if compgen -G "$work/race.*" >/dev/null; then
