@@ -19,14 +19,14 @@ import (
 var errLockoutEnded = cluster.Errorf(cluster.Overloaded, "another restore or standby has begun meanwhile, or this one took too long to begin")
 
 // checkThenCommit calls check while clients cannot write, and then edits the topology. The groups are fenced in the
-// epoch that commit is given. A first check spares a cluster that is plainly in use the pause. Below a version there is only that check.
-func (s *Service) checkThenCommit(ctx context.Context, from cluster.Version, check func() error, commit func(t *cluster.Topology, epoch uint64) error) error {
+// epoch that commit is given. A first check spares a cluster that is plainly in use the pause.
+func (s *Service) checkThenCommit(ctx context.Context, check func() error, commit func(t *cluster.Topology, epoch uint64) error) error {
 	if err := check(); err != nil {
 		return err
 	}
-	if t := s.Control.Topology(); t.Standby != nil || !t.Has(from) { // a standby's groups are fenced already
+	if s.Control.Topology().Standby != nil { // a standby's groups are fenced already
 		return s.Control.Edit(ctx, func(next *cluster.Topology) error {
-			if t.Standby != nil && next.Standby == nil {
+			if next.Standby == nil {
 				return errOvertaken
 			}
 			return commit(next, 0)
@@ -95,7 +95,8 @@ func (s *Service) endLockout(ctx context.Context, id uint64) error {
 			if t.Lockout == nil || t.Lockout.ID != id {
 				return errLockoutEnded
 			}
-			if t.Lockout = next; t.Standby != nil { // release 0.6.0 has made it one, which needs the fences
+			t.Lockout = next
+			if t.Standby != nil { // release 0.6.0 could store both, and a standby needs the fences
 				t.Lockout = nil
 			}
 			return nil

@@ -3,9 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -71,38 +69,15 @@ func (a *action) mayChange(ctx context.Context, c *archive.Catalogue, by ledger.
 	if errors.Is(err, ledger.ErrNotOwner) && c.Head.Damage != "" {
 		return cluster.Errorf(cluster.BadRequest, "the store's latest catalogue, %s. `backup --take-over` makes a new one from the backups that are there", c.Head.Damage)
 	}
-	if err != nil {
-		return err
-	}
-	return a.leaveToOlderNodes()
+	return err
 }
-
-// leaveToOlderNodes fails while a live member runs release 0.5.0, whose backups and prunes know no catalogue. They are
-// safe beside each other, so the client is sent to such a node.
-func (s *Service) leaveToOlderNodes() error {
-	var older []string
-	for _, n := range s.Control.Topology().Nodes {
-		if n.Newest < cluster.Version5 && !s.Control.LongDown(n) { // one that is cut off goes on for a while
-			older = append(older, n.Name)
-		}
-	}
-	if older == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: ask %s", errOlderNodes, strings.Join(older, " or "))
-}
-
-var errOlderNodes = cluster.Errorf(cluster.Unavailable, "until all nodes are upgraded, backups are made and pruned by those that are not")
 
 // explain gives the failure of a change to the catalogue its code.
 func (a *action) explain(err error) error {
-	switch {
-	case errors.Is(err, ledger.ErrNotOwner):
+	if errors.Is(err, ledger.ErrNotOwner) {
 		return cluster.Errorf(cluster.BadRequest, "%s belongs to another cluster with the name %s: one is a copy of the other, or this one or the store "+
 			"was put back to an earlier state, as by an override or the loss of a catalogue. "+
 			"Give this cluster a store of its own, or take this one with `backup --take-over`", a.req.Store, a.place.Name())
-	case errors.Is(err, errOlderNodes):
-		return err
 	}
 	return notHere(err)
 }

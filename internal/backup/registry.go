@@ -47,10 +47,7 @@ func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*r
 			puts = append(puts, put)
 		}
 	}
-	if len(puts) > 0 {
-		return puts, needs(a.Control.Topology(), cluster.Version5, "boards, tokens or an audit trail")
-	}
-	return nil, nil
+	return puts, nil
 }
 
 // checkRoom tries those changes on a copy of the cluster's tables.

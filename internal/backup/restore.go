@@ -35,9 +35,6 @@ func (a *action) restore(ctx context.Context) error {
 		return err
 	}
 	return a.withBackup(ctx, func(c *archive.Backup) error {
-		if err := a.checkVersion(ctx, c, &steps); err != nil {
-			return err
-		}
 		if len(steps.Selectors) == 0 {
 			return a.restoreAll(ctx, c, steps, epoch)
 		}
@@ -207,8 +204,7 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*re
 		}
 		return err
 	}
-	// Release 0.6.0 ends no lockout, and a restore erases no write that slips in. So it does without while a node can go back.
-	err := a.checkThenCommit(ctx, cluster.Version6, check, func(t *cluster.Topology, _ uint64) error {
+	err := a.checkThenCommit(ctx, check, func(t *cluster.Topology, _ uint64) error {
 		if err := a.checkStandby(t); err != nil {
 			return err
 		}
@@ -254,13 +250,9 @@ func (a *action) chooseSlice(ctx context.Context, c *archive.Backup) (int64, err
 func (a *action) endRestore(ctx context.Context, run uint64) error {
 	return a.persistBriefly(ctx, func(ctx context.Context) error {
 		return a.Control.Edit(ctx, func(t *cluster.Topology) error {
-			if t.Restore.Unfinished && len(t.Retention) > 0 { // only a node of an older release lets that happen
-				return cluster.Errorf(cluster.BadRequest, "a retention rule was set during the restore")
-			}
 			if t.Restore.Unfinished && t.Restore.Run == run {
-				if t.Restore.Unfinished = false; t.Has(cluster.Version6) {
-					t.RestoreEndedBy = a.attemptOn(t.Restore)
-				}
+				t.Restore.Unfinished = false
+				t.RestoreEndedBy = a.attemptOn(t.Restore)
 			}
 			return nil
 		})

@@ -30,7 +30,6 @@ const (
 // follower is what the leader of a standby's first group remembers. All of it may be forgotten.
 type follower struct {
 	*Service
-	standsIn    bool // for the leader
 	store       store.Store
 	failures    int             // in a row
 	trouble     string          // the last of them
@@ -44,15 +43,13 @@ type follower struct {
 // Follow does a standby's work whenever this node leads the first group, and ends stale lockouts, until ctx ends.
 func (s *Service) Follow(ctx context.Context) {
 	var (
-		f       = &follower{Service: s}
-		known   cluster.Standby
-		due     time.Duration
-		watch   lockoutWatch
-		upgrade upgradeWatch
+		f     = &follower{Service: s}
+		known cluster.Standby
+		due   time.Duration
+		watch lockoutWatch
 	)
 	for sched.Sleep(ctx, s.Runtime, watchEvery) == nil {
 		watch.look(ctx, s)
-		upgrade.look(ctx, s)
 		sb := s.Control.Topology().Standby
 		if sb == nil || s.Home.Leads(registry.Group) != nil {
 			known = cluster.Standby{}
@@ -85,7 +82,7 @@ func (f *follower) turn(ctx context.Context, sb *cluster.Standby) (err error) {
 	defer stop(nil)
 	f.Runtime.Go(func() {
 		for sched.Sleep(ctx, f.Runtime, watchEvery) == nil {
-			if now := f.Control.Topology().Standby; now == nil || !sameOrders(now, sb) || !f.standsIn && f.Home.Leads(registry.Group) != nil {
+			if now := f.Control.Topology().Standby; now == nil || !sameOrders(now, sb) || f.Home.Leads(registry.Group) != nil {
 				stop(errOvertaken)
 			}
 		}

@@ -23,10 +23,6 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 	switch {
 	case err != nil:
 		return err
-	case !t.Has(cluster.Version5):
-		return cluster.Errorf(cluster.BadRequest, "a cluster can follow another once its upgrade is complete: see `shardline admin upgrade`")
-	case t.Standby == nil && t.Common() < cluster.Version6: // release 0.6.0 ends no lockout
-		return cluster.Errorf(cluster.BadRequest, "a cluster can begin to follow once every node runs release 0.6.1 or later: see `shardline admin upgrade`")
 	case t.Standby != nil && orders.Source == "":
 		orders.Source = t.Standby.Source
 	}
@@ -55,7 +51,7 @@ func (s *Service) BeginFollowing(ctx context.Context, orders cluster.Standby, ov
 		}
 	}
 	return s.persistBriefly(ctx, func(ctx context.Context) error {
-		return s.checkThenCommit(ctx, cluster.Version5, func() error { return s.checkMayFollow(ctx, t, min(restoreRun, t.Restore.Run), overwrite) },
+		return s.checkThenCommit(ctx, func() error { return s.checkMayFollow(ctx, t, min(restoreRun, t.Restore.Run), overwrite) },
 			func(t *cluster.Topology, epoch uint64) error { return giveOrders(t, &orders, epoch, givenUp) })
 	})
 }
@@ -93,9 +89,6 @@ func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, give
 	if err := takesOrders(t); err != nil {
 		return err
 	}
-	if !t.Has(cluster.Version6) && needsMark(t.Standby, orders.Source, givenUp) {
-		return cluster.Errorf(cluster.BadRequest, "a standby can take another source, or go back to an earlier backup, once its upgrade is complete: see `shardline admin upgrade`")
-	}
 	if t.Standby == nil {
 		t.Standby = &cluster.Standby{Epoch: epoch}
 		t.Retention, t.Suspended, t.FormerRetention, t.RetentionResets = nil, nil, 0, t.RetentionResets+1
@@ -108,13 +101,8 @@ func giveOrders(t *cluster.Topology, orders *cluster.Standby, epoch uint64, give
 	sb.Settled = sb.Settled && sb.Tokens == orders.Tokens
 	sb.URL, sb.Region, sb.Addressing, sb.Source, sb.Tokens = orders.URL, orders.Region, orders.Addressing, orders.Source, orders.Tokens
 	sb.Stage, sb.Trouble, t.LeftBehind = cluster.Following, "", ""
-	t.SetReached(reached)
+	sb.Reached = reached
 	return nil
-}
-
-// needsMark reports whether an order would give a standby a Reached, beside which release 0.6.0 ends no promotion.
-func needsMark(sb *cluster.Standby, source string, givenUp cluster.BackupMark) bool {
-	return sb != nil && sb.Shown.Backup != "" && (source != sb.LastShown().Source || givenUp == sb.LastShown())
 }
 
 // checkFollowable refuses a source of which this cluster could show no backup. If the cluster is to lose points of its
@@ -183,7 +171,7 @@ func (s *Service) Promote(ctx context.Context, stage cluster.StandbyStage) error
 		}
 		return s.Promote(ctx, stage)
 	}
-	if t.Standby == nil && t.Has(cluster.Version5) {
+	if t.Standby == nil {
 		if _, err = s.Leaders.Fence(ctx, state.StandbyFence(cut.Clock(), false)); isFinal(err) { // a later order has come
 			return nil
 		}

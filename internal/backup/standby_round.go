@@ -109,7 +109,7 @@ func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, 
 	_, err = f.editStandby(ctx, sb, func(t *cluster.Topology, next *cluster.Standby) {
 		next.Settled = next.Settled && next.Shown.Backup == round.Goal.Backup
 		next.Shown, next.Round = round.Goal, nil
-		t.SetReached(mark)
+		t.Standby.Reached = mark
 	})
 	return err
 }

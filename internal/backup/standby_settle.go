@@ -109,8 +109,7 @@ func joinIDs(extras, except []*extra) *archive.Image {
 
 // mirrorIDs gives the cluster the IDs of a backup's deletes. If those are all, it takes any others away.
 func (f *follower) mirrorIDs(ctx context.Context, sb *cluster.Standby, extras []*extra, areAll bool) (err error) {
-	exactly := areAll && f.Control.Topology().Has(cluster.Version6)
-	if exactly {
+	if areAll {
 		all := joinIDs(extras, nil)
 		err = f.Leaders.MirrorDeleteIDs(ctx, sb, claimsOf(all), all.SpentIDs)
 	} else {

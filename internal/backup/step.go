@@ -105,9 +105,6 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 	if p, err = newPlan(image, req); err != nil {
 		return nil, err
 	}
-	if err := p.checkVersion(s.Control.Topology()); err != nil && !req.Verify { // release 0.6.0 does not ask beforehand
-		return nil, err
-	}
 	if p.adoptable > 0 {
 		numbered := make([]state.Numbered, len(image.Series))
 		for i, one := range image.Series {

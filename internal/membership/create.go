@@ -69,12 +69,6 @@ func (p *Process) Create(ctx context.Context, c Creation) (Creation, error) {
 	c.Groups, c.Slice = cmp.Or(c.Groups, placement.DefaultGroups(c.Nodes)), cmp.Or(c.Slice, placement.DefaultSlice)
 	t := placement.NewPlacedTopology(p.rt.Rand()|1, nodes, c.Groups, c.Slice, c.PlaceBy)
 	t.FixedGroups = chosen
-	if !t.Has(cluster.Version5) && slices.ContainsFunc(nodes, func(n cluster.Node) bool { return n.VoterOnly }) {
-		return c, cluster.Errorf(cluster.BadRequest, "a node runs an older release, which would give points to one with --voter-only")
-	}
-	if !t.Has(cluster.Version5) && c.PlaceBy != "" {
-		return c, cluster.Errorf(cluster.BadRequest, "a node runs an older release, which cannot place devices by a label")
-	}
 	err = sched.Each(p.rt, len(nodes), creationWidth, func(i int) (err error) {
 		if first := (&plan{p.cfg.Self.Name, t.Encode()}); nodes[i] == p.cfg.Self {
 			_, err = p.prepare(ctx, first)

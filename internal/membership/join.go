@@ -131,9 +131,6 @@ func (p *Process) admit(ctx context.Context, newcomer *cluster.Node) (*welcome, 
 		return nil, err
 	}
 	err := n.Control.Edit(ctx, func(t *cluster.Topology) error {
-		if newcomer.VoterOnly && !t.Has(cluster.Version5) { // an older node would give it points
-			return cluster.Errorf(cluster.BadRequest, "--voter-only must wait until the cluster's upgrade has ended")
-		}
 		control.Join(t, *newcomer)
 		return nil
 	})

@@ -25,9 +25,6 @@ func (n *Node) regroup(ctx context.Context) {
 // recallPlacement has the control group restart with the latest placement that any group has acted on.
 func (n *Node) recallPlacement(ctx context.Context, p *overridePlan) error {
 	t := p.topology
-	if !t.Has(cluster.Version5) {
-		return nil
-	}
 	groups := slices.DeleteFunc(t.GroupIDs()[1:], func(g cluster.GroupID) bool { return slices.Contains(p.unborn, g) || slices.Contains(p.heirless, g) })
 	latest, err := regroup.Recall(ctx, n.cfg.Runtime, n.Control.Router(), t, p.cut, groups)
 	if err != nil {
@@ -65,10 +62,6 @@ func (n *Node) PlaceBy(ctx context.Context, change admin.PlacementChange) (admin
 	}
 	err := n.Control.Decide(ctx, func(t *cluster.Topology) error {
 		switch {
-		case !t.Has(cluster.Version5):
-			return cluster.Errorf(cluster.BadRequest, "devices cannot be placed by a label until the upgrade is complete")
-		case regroup.CheckReleases(t) != nil:
-			return regroup.CheckReleases(t)
 		case t.Generation() != 0 || t.RoundsInDoubt():
 			t.Cells.PlaceBy = change.Label
 		case change.Label != "":

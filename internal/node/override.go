@@ -266,9 +266,6 @@ func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
 
 // noteOverride records that any entry from before now may have been lost.
 func (n *Node) noteOverride(ctx context.Context) error {
-	if !n.Control.Topology().Has(cluster.Version6) {
-		return nil
-	}
 	cut, err := n.Control.ReadCut(ctx)
 	if err != nil {
 		return err

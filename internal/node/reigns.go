@@ -62,7 +62,7 @@ func (n *Node) watchLeaderless(ctx context.Context) {
 			switch {
 			case !known:
 				still[id] = rt.Now()
-			case rt.Now()-at >= reignPatience && n.Control.InContact() && n.Control.Topology().Has(cluster.Version5):
+			case rt.Now()-at >= reignPatience && n.Control.InContact():
 				due = append(due, id)
 			default:
 				still[id] = at

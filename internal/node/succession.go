@@ -121,7 +121,7 @@ func (n *Node) supersede(ctx context.Context, p *overridePlan, group cluster.Gro
 	former := n.Control.Topology().Reign(group).Term
 	b, nodes := ballot{group, survivors.NextTerm(former)}, slices.Sorted(maps.Keys(survivors))
 	// Lost nodes that wake could begin a reign of their own, which must come before this one or after it.
-	if p.survivors[cluster.ControlGroup] == nil && p.topology.Has(cluster.Version5) {
+	if p.survivors[cluster.ControlGroup] == nil {
 		reign := cluster.Reign{Group: group, Term: b.Term, Heir: n.cfg.Net.Self()}
 		if err := n.Control.Claim(ctx, reign, former, 0); err != nil {
 			return heir{}, fmt.Errorf("%w; run the override again", err)

@@ -1,7 +1,6 @@
 # shellcheck shell=bash
 # What a standby copies beside points, and how it gets through an upgrade.
 mutant mirror-put storage/state/registry.go 'e.Mirrors != nil &&' 'false &&' ./internal/storage/state -run LateIDsOfAnEarlier
-mutant mirror-put-held storage/home/registry.go 'r.state.IsOver(*put.Mirrors)' 'false' ./internal/sim/promises -run LateCopyOfAToken
 mutant mirror-trace backup/standby_settle.go 'IfNew: old.Key == ""' 'IfNew: false' ./internal/backup -run LateCopyOfANewToken
 mutant trail-made-way backup/standby_trail.go 'oldest = timeOfEvent(kept[i])' '' ./internal/backup -run ATrailGetsAll
 mutant promotion-stand-in backup/standby_upgrade.go 'Stage == cluster.Releasing' 'Stage > cluster.Releasing' ./internal/sim/promises -run ThatItsLeaderCannot

@@ -28,7 +28,7 @@ mutant offload-dead-damage storage/offload/losses.go 's.forgetDead(ctx, damaged)
 mutant offload-blank storage/offload/owner.go 'errors.Is(err, store.ErrFull)' 'false' ./internal/sim/promises -run AFullOffloadStore
 mutant offload-foreign-blank storage/offload/sweep.go 'at != 0 && ' 'false && ' ./internal/sim/promises -run AFullOffloadStore
 mutant offload-spare-store storage/offload/claim.go 'case spare:' 'case false:' ./internal/sim/promises -run FormerStore
-mutant offload-probe-first storage/offload/claim.go 'probed := s.Control.Topology().Has(cluster.Version6)' 'probed := false' ./internal/sim/promises -run RefusedTakeOver
+mutant offload-probe-first storage/offload/claim.go 'return s.probeAll(ctx, &probeRequest{Store: at, Trial: key})' 'return nil' ./internal/sim/promises -run RefusedTakeOver
 mutant offload-among-backups storage/offload/claim.go ' && known == 0' '' ./internal/sim/promises -run BackupsAround
 mutant proxy-refusal storage/store/answers.go ' || slices.Contains(lastingStatus, status)' '' ./internal/storage/store -run NotS3s
 mutant offload-side-wait storage/sides/fetch.go 'ended, farPatience)' 'ended, time.Hour)' ./internal/sim/promises -run SideFilesThatWait

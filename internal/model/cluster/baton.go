@@ -1,6 +1,6 @@
 package cluster
 
-// Baton keeps the steps of renames apart from deletes, from replacements and from each other. It needs Version5.
+// Baton keeps the steps of renames apart from deletes, from replacements and from each other.
 type Baton struct {
 	Number   uint64 // the version of the topology in which it was taken, or zero if it is free
 	Holder   uint64 // a random number, so that a request can be repeated

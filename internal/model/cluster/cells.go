@@ -27,7 +27,7 @@ type Cells struct {
 	Trios  [][]NodeID // each can hold all copies of a file; two in a row make a cell
 	TrioOf []uint16   // by group; empty if there are no Trios
 
-	Away []GroupWindow `msg:",omitempty"` // lie in the cell after their group's; this needs Version6
+	Away []GroupWindow `msg:",omitempty"` // lie in the cell after their group's
 }
 
 // GroupWindow is one window of one group.

@@ -14,7 +14,7 @@ func (t *Topology) IsLarge() bool { return len(t.Nodes) > MostSmall }
 
 // Spared returns the control voters if they are to have no other work, or else nil. They then get no home replica and no slice.
 func (t *Topology) Spared() []NodeID {
-	if len(t.Nodes) < leastToSpareVoters || !t.Has(Version5) {
+	if len(t.Nodes) < leastToSpareVoters {
 		return nil
 	}
 	members := 0

@@ -9,6 +9,9 @@ type RetentionRule struct {
 
 // Raise sets the cluster's version, in a topology that is not yet published. Its rules go on keeping what they did.
 func (t *Topology) Raise(v Version) {
+	if !t.Has(Version6) && v >= Version6 {
+		t.dropStaleFields()
+	}
 	t.FormerRetention, t.ClusterVersion = t.FormerReading(), v
 }
 

@@ -1,6 +1,6 @@
 package cluster
 
-// Standby is how a cluster follows another's backups. It needs Version5.
+// Standby is how a cluster follows another's backups.
 type Standby struct {
 	URL, Region, Addressing string // of the store
 	Source                  string // the name of the cluster whose backups count
@@ -14,8 +14,8 @@ type Standby struct {
 	Clock   int64   // the time that retention counts back from; it goes back only with a reset
 	Trouble string  // why the latest attempt failed
 
-	Reached BackupMark `msg:",omitzero"` // read it with LastShown, and set it with SetReached
-	// Overridden says that the control group may have forgotten a promotion, and later changes of rules. It needs Version6.
+	Reached BackupMark `msg:",omitzero"` // read it with LastShown
+	// Overridden says that the control group may have forgotten a promotion, and later changes of rules.
 	Overridden bool `msg:",omitempty"`
 }
 
@@ -28,18 +28,9 @@ type BackupMark struct {
 // IsZero is for the encoder.
 func (m BackupMark) IsZero() bool { return m == BackupMark{} }
 
-// SetReached changes an unpublished topology. A node of 0.6.0 can clear no field of a topology that has one which it does not know.
-// So until Version6 the mark is left out where Shown says as much.
-func (t *Topology) SetReached(mark BackupMark) {
-	sb := t.Standby
-	if sb.Reached = mark; !t.Has(Version6) && mark.Source == sb.Source && mark.Backup == sb.Shown.Backup {
-		sb.Reached = BackupMark{}
-	}
-}
-
 // LastShown returns the last backup that was shown. No earlier one of its source may follow.
 func (sb *Standby) LastShown() BackupMark {
-	if sb.Shown.Backup != "" && sb.Shown.Backup != sb.Reached.Backup { // as before Version6
+	if sb.Shown.Backup != "" && sb.Shown.Backup != sb.Reached.Backup { // it was shown before Version6
 		return BackupMark{Source: sb.Source, Backup: sb.Shown.Backup}
 	}
 	return sb.Reached
@@ -48,7 +39,7 @@ func (sb *Standby) LastShown() BackupMark {
 // ShowsSource is false from an order to follow another cluster, or to go back, until a round has carried that out.
 func (sb *Standby) ShowsSource() bool { return sb.LastShown().Source == sb.Source }
 
-// Lockout says that groups may be refusing clients' points, since a restore or a standby is about to begin. It needs Version5.
+// Lockout says that groups may be refusing clients' points, since a restore or a standby is about to begin.
 type Lockout struct {
 	ID   uint64
 	Over bool // all that is left is to let them in again
@@ -129,4 +120,16 @@ func (t *Topology) LeaveBehind(what string) {
 // StandbyRefusal is the answer to a change that only the followed cluster may make.
 func StandbyRefusal(code Code) error {
 	return Errorf(code, "this cluster is a standby: send changes to the cluster that it follows, or run `shardline standby promote`")
+}
+
+// dropStaleFields mends an unpublished topology from before Version6. A node of release 0.6.0 could clear no field of
+// a topology that had one which it did not know, and kept those that it did not know as they were.
+func (t *Topology) dropStaleFields() {
+	if t.Standby == nil {
+		t.LeftBehind = ""
+		return
+	}
+	sb := *t.Standby
+	sb.Reached = sb.LastShown()
+	t.Standby = &sb
 }

@@ -83,12 +83,12 @@ type Topology struct {
 	Restore    Restore
 	LastBackup int64 // the Unix time of the latest whole backup's snapshot
 
-	// RestoredRules are the suspended rules that came from a backup, and not from this cluster's operator. It needs Version6.
+	// RestoredRules are the suspended rules that came from a backup, and not from this cluster's operator.
 	RestoredRules []RetentionRule `msg:",omitempty"`
-	// RuleOriginsKnown says that RestoredRules lacks none. It needs Version6.
+	// RuleOriginsKnown says that RestoredRules lacks none.
 	RuleOriginsKnown bool `msg:",omitempty"`
 
-	// RestoreEndedBy is a hash of a Restore and of the attempt that ended it. It needs Version6.
+	// RestoreEndedBy is a hash of a Restore and of the attempt that ended it.
 	RestoreEndedBy uint64 `msg:",omitempty"`
 
 	// SharedBefore has, for each group, the first window that must have holders of its own. Those from 1970 until then
@@ -99,7 +99,7 @@ type Topology struct {
 	FixedGroups bool // an operator chose their number, so none splits
 	Splitting   bool // the last group is being born: see Newborn
 
-	Cells *Cells `msg:",omitempty"` // nil unless an operator has named a label; it needs Version5
+	Cells *Cells `msg:",omitempty"` // nil unless an operator has named a label
 
 	// FormerRetention is the version that the rules in force were upgraded from, until an operator confirms their new meaning.
 	FormerRetention Version
@@ -118,7 +118,6 @@ type Topology struct {
 
 	Offload *Offload `msg:",omitempty"`
 	// YieldedAt is the site for which OffloadStore.Yielded holds. A copy of the cluster has another, and must speak for itself.
-	// It needs Version6.
 	YieldedAt uint64 `msg:",omitempty"`
 
 	Standby *Standby `msg:",omitempty"`
@@ -132,7 +131,7 @@ type Topology struct {
 	StepClock  uint64 `msg:",omitempty"` // the Cut.Clock at which the last step of all began
 
 	Reigns []Reign `msg:",omitempty"` // by group, of those that have had one; see Reign and SetReign
-	// OverrideClock is the Cut.Clock after the last override, which unlike a reign may lose entries. It needs Version6.
+	// OverrideClock is the Cut.Clock after the last override, which unlike a reign may lose entries.
 	OverrideClock uint64 `msg:",omitempty"`
 
 	Metadata *Metadata `msg:",omitempty"` // nil until an operator changes it; replace it rather than change it; it needs Version7

@@ -50,7 +50,7 @@ type Put struct {
 	// Limit is the bytes that the table may have. It is logged, so that all replicas agree.
 	Limit int64
 	Rolls bool // the oldest items make room
-	// Leeway, if set, is a further condition. It needs cluster.Version6.
+	// Leeway, if set, is a further condition.
 	Leeway *Leeway
 	// Mirrors, if set, makes the Put clash once that turn is over. It is logged only from cluster.Version6 on.
 	Mirrors *Turn

@@ -37,8 +37,6 @@ func (c Change) Apply(t *cluster.Topology) (err error) {
 	next, rules := *t, list(t.Retention).withoutGuard()
 	next.Raise(max(t.InUse(), cluster.OldestVersion))
 	switch {
-	case c.Reset && !t.Has(cluster.Version5):
-		err = cluster.Errorf(cluster.BadRequest, "cut-offs can be reset once the upgrade is complete: see `shardline admin upgrade`")
 	case c.Reset:
 		next.RetentionResets++
 	case c.Resume:

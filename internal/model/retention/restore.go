@@ -27,16 +27,14 @@ func Restore(t *cluster.Topology, backupID string, rules []cluster.RetentionRule
 		}
 	}
 	t.Suspended, t.Retention = merged, nil
-	if t.Has(cluster.Version6) {
-		t.RestoredRules, t.RuleOriginsKnown = list(rules).without(own), known
-	}
+	t.RestoredRules, t.RuleOriginsKnown = list(rules).without(own), known
 	return nil
 }
 
 // Disown records that all suspended rules came from a backup, as a standby's do.
 func Disown(t *cluster.Topology) {
 	t.RestoredRules, t.RuleOriginsKnown = nil, false
-	if t.Has(cluster.Version6) && len(t.Suspended) > 0 {
+	if len(t.Suspended) > 0 {
 		t.RestoredRules, t.RuleOriginsKnown = slices.Clone(t.Suspended), true
 	}
 }

@@ -25,7 +25,7 @@ type Rule struct {
 	Yields, Takes bool // see selector.Part
 	// ClosedNanos is how far past KeepFrom points may have expired before the clocks went back. Those times stay closed.
 	ClosedNanos int64
-	Resets      uint64 // the topology's RetentionResets. Both need cluster.Version5.
+	Resets      uint64 // the topology's RetentionResets.
 }
 
 // OpenFrom returns the earliest time that cannot have expired.

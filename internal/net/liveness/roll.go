@@ -13,12 +13,9 @@ import (
 // RollPeriod is how often the control leader calls CallBack and WatchOwnLink.
 const RollPeriod = 500 * time.Millisecond
 
-// HeartbeatPeriod grows with the cluster, so that the leader gets at most 250 a second. Older releases expect twice as many.
+// HeartbeatPeriod grows with the cluster, so that the leader gets at most 250 a second.
 func HeartbeatPeriod(t *cluster.Topology) time.Duration {
-	each := 4 * time.Millisecond
-	if !t.Has(cluster.Version5) {
-		each /= 2
-	}
+	const each = 4 * time.Millisecond
 	return max(time.Second, time.Duration(len(t.Nodes))*each)
 }
 

@@ -62,10 +62,7 @@ func (t *Table) HearComplaint(from cluster.NodeID) {
 	}
 }
 
-func (t *Table) mayGiveWay() bool {
-	topo := t.topology()
-	return topo != nil && topo.Has(cluster.Version6)
-}
+func (t *Table) mayGiveWay() bool { return t.topology() != nil }
 
 func (t *Table) giveWay(cause string) {
 	t.cfg.Log.Warn("this node is unfit to lead", "cause", cause)

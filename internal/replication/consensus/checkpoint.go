@@ -93,21 +93,6 @@ func (h *Host) Secure(group cluster.GroupID, index uint64) bool {
 	return secure && (err == nil || h.ctx.Err() == nil)
 }
 
-// Behind returns the voters that are not known to have an entry, if this replica leads.
-func (h *Host) Behind(group cluster.GroupID, index uint64) (voters []cluster.NodeID) {
-	_ = h.with(group, func(r *replica) { // one that has stopped leads nobody
-		if r.role != raft.StateLeader {
-			return
-		}
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-			if !pr.IsLearner && pr.Match < index {
-				voters = append(voters, cluster.NodeID(id))
-			}
-		})
-	})
-	return voters
-}
-
 // securePause is the least age of a checkpoint that Secure has replaced.
 func (r *replica) securePause(size int64) time.Duration {
 	if r.host.short != nil && r.host.short() {

@@ -270,7 +270,7 @@ func (c *Client) catchUp(call func(version, clock uint64) (*news, error)) (*news
 	c.mu.Lock()
 	t, known := c.Topology(), cutState{c.cut, c.labeled}
 	c.mu.Unlock()
-	if known.cut == nil || !t.Has(cluster.Version5) {
+	if known.cut == nil {
 		return call(t.Version, 0)
 	}
 	n, err := call(t.Version, known.cut.Clock())

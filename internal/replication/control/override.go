@@ -52,7 +52,7 @@ func (s *state) recovered() *news {
 	if t.Standby == nil { // its rules may have been deleted or lengthened since
 		retention.Suspend(t)
 	} else {
-		t.Standby.Overridden = t.Has(cluster.Version6)
+		t.Standby.Overridden = true
 	}
 	t.Version += versionLeap
 	Abandon(t, r.Lost)

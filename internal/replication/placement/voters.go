@@ -44,7 +44,7 @@ func seatsFive(t *cluster.Topology, counts func(cluster.Node) bool) bool {
 	if len(sizes) < cluster.Copies {
 		seats = nodes
 	}
-	return seats >= ControlVoters && t.Has(cluster.Version5)
+	return seats >= ControlVoters
 }
 
 // places returns the size that a group is moved towards now. The control group grows only while all five can be seated,

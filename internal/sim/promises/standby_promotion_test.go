@@ -3,18 +3,14 @@ package promises
 import (
 	"context"
 	"errors"
-	"io/fs"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
-	"github.com/shardline/shardline/internal/storage/regroup"
 )
 
 func TestAFirstOrderThatAPromotionHasOvertakenIsRefused(t *testing.T) {
@@ -94,43 +90,6 @@ func TestARoundTowardsAnotherClusterCanBeCalledOff(t *testing.T) {
 	}
 }
 
-// A node of 0.6.0 can clear no field of a topology that has one it does not know.
-func TestUntilTheUpgradeIsCompleteAStandbyLeavesNoNewFieldInTheTopology(t *testing.T) {
-	t.Parallel()
-	besideAStore(t, 2, cluster.Version5, (*storeHistory).addOne, func(s *secondSite) {
-		requireNone := func() {
-			if data := string(s.topology().Encode()); strings.Contains(data, "Reached") || strings.Contains(data, "LeftBehind") {
-				s.World.Failf("the topology is %q", data)
-			}
-		}
-		s.upgradeAllUnderHold()
-		s.order(admin.StandbyChange{From: backupPlace.URL})
-		s.takeAllBack()
-		s.Await(recoveryLimit, s.read)
-		requireNone()
-		s.bendStores(bentStore{get: func(context.Context, string) error { return fs.ErrPermission }}, s.Machines...)
-		if last := s.promote(); last.LeftBehind == "" {
-			s.World.Failf("the promotion ends with %+v", last)
-		}
-		s.Sleep(time.Minute)
-		requireNone()
-	})
-}
-
-// takeAllBack has release 0.6.0 do the first round of a standby, which only upgraded nodes let begin.
-func (s *secondSite) takeAllBack() {
-	for _, m := range s.Machines {
-		s.restartAs(m, cluster.Version5)
-	}
-	s.Await(recoveryLimit, s.ready)
-	s.Await(recoveryLimit, func() error {
-		if regroup.CheckReleases(s.topology()) == nil {
-			return errors.New("no member is known to have gone back")
-		}
-		return nil
-	})
-}
-
 func TestAPromotionThatAnOverrideMeetsKeepsAWholeBackupOrSaysSo(t *testing.T) {
 	t.Parallel()
 	for _, stage := range []cluster.StandbyStage{cluster.CatchingUp, cluster.Retreating, cluster.Releasing} {
@@ -170,34 +129,4 @@ func (s *secondSite) holdPromotionAt(stage cluster.StandbyStage, idle ...*sim.Ma
 		})
 	})
 	s.Sleep(time.Second)
-}
-
-func TestALateStandInEndsNoRestoreThatFollowsThePromotion(t *testing.T) {
-	t.Parallel()
-	besideAStore(t, 2, cluster.Version5, (*storeHistory).addOne, func(s *secondSite) {
-		s.upgradeAllUnderHold()
-		s.Must(s.followVia(s.Any()))
-		s.awaitNewest()
-		leader := s.leaderOf(registry.Group)
-		s.holdPromotionAt(cluster.Releasing, leader)
-		late := s.Machines[(slices.Index(s.Machines, leader)+1)%len(s.Machines)]
-		late.Isolate()
-		topology := s.nodes[leader.Process].Control.Topology
-		s.Await(recoveryLimit, func() error {
-			if topology().Standby != nil {
-				return errors.New("the promotion has not ended")
-			}
-			return nil
-		})
-		s.Sleep(time.Second)
-		for _, m := range s.Machines {
-			m.Net.OnCall = func(method string) {
-				if method == "home.Fence" {
-					s.World.Failf("the stand-in ends an epoch, which could be that of the operator's restore")
-				}
-			}
-		}
-		s.Network.Heal()
-		s.Sleep(time.Minute)
-	})
 }

@@ -27,7 +27,7 @@ var (
 	ranksMethod   = rpc.NewMethod[findRequest, ranksReply]("holder.Ranks")
 	timesAtMethod = rpc.NewMethod[findRequest, timesAtReply]("holder.TimesAt")
 	timesMethod   = rpc.NewMethod[findRequest, manifest.TimeSet]("holder.Times")
-	stringsMethod = rpc.NewMethod[findRequest, stringsReply]("holder.Strings") // needs cluster.Version5
+	stringsMethod = rpc.NewMethod[findRequest, stringsReply]("holder.Strings")
 	mergeMethod   = rpc.NewMethod[manifest.Merge, mergeReply]("holder.Merge")
 )
 

@@ -115,9 +115,6 @@ func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Wri
 	if err != nil {
 		return false, err
 	}
-	if !s.Control.Topology().Has(cluster.Version5) {
-		integers = nil
-	}
 	began := r.state.Stats().Applied
 	result, err := r.runJob(ctx, "restore", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
 		files, lacking, err := load(job, r.layoutFor(job))

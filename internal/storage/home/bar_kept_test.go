@@ -17,7 +17,7 @@ func TestAKeptRecordCountsOnlyWholeAndForItsOwnCheckpoint(t *testing.T) {
 	apply := func(e state.Entry, rest []byte) { k.Apply(k.Applied+1, 1, state.Encode(e, rest)) }
 	erase := func(name string) {
 		barred := state.Barred{Extent: state.DeleteExtent([]string{name}, nil, 0, 9), Onsets: []state.Onset{{Moment: state.Moment{Node: 1}}}}
-		apply(&state.Bar{}, state.Statement(nil, []state.Barred{barred}))
+		apply(&state.Bar{}, state.Statement([]state.Barred{barred}))
 	}
 	restart := func(what string, checkpoint []byte, taken bool) {
 		next := open()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -24,8 +23,6 @@ import (
 const (
 	// witnessTime is how long other nodes have to tell the age of an erasure.
 	witnessTime = 250 * time.Millisecond
-	// formerStatementBytes is the most that release 0.6.0 states in a bar.
-	formerStatementBytes = 32 << 10
 	// ever is before any time of a Runtime.
 	ever = time.Duration(math.MinInt64)
 )
@@ -38,28 +35,20 @@ func (s *Service) moment() state.Moment {
 	return state.Moment{Node: s.Net.Self(), Clock: s.processClock(), Nanos: int64(s.Runtime.Now())}
 }
 
-// formerStatement returns what a bar tells replicas of release 0.6.0, or nil.
-func (s *Service) formerStatement(around *leaders.DeleteRequest) (former []byte) {
-	if s.Control.Topology().InUse() == cluster.Version5 && around.Msgsize() <= formerStatementBytes {
-		former, _ = around.MarshalMsg(nil) // no field can fail to encode
-	}
-	return former
-}
-
 // inheritBars states the erasures of a group that gives devices to this one. If the round fails they do no harm.
 func (r *replica) inheritBars(ctx context.Context, barred []state.Barred) (err error) {
 	if barred = r.state.Unbarred(barred); len(barred) > 0 {
 		if err = r.shareBars(ctx); err == nil {
-			_, _, err = r.propose(ctx, &state.Bar{}, state.Statement(nil, barred))
+			_, _, err = r.propose(ctx, &state.Bar{}, state.Statement(barred))
 		}
 	}
 	return err
 }
 
-// shareBars puts the record into checkpoints, once all nodes can read it there, and while nothing is being added to it.
+// shareBars puts the record into checkpoints, while nothing is being added to it.
 func (r *replica) shareBars(ctx context.Context) error {
 	stats := r.state.Stats()
-	if stats.SharesBars || !r.svc.Control.Topology().Has(cluster.Version6) {
+	if stats.SharesBars {
 		return nil
 	}
 	calls, err := r.underWay()
@@ -71,7 +60,7 @@ func (r *replica) shareBars(ctx context.Context) error {
 
 func (r *replica) agesDue() bool {
 	stats := r.state.Stats()
-	return stats.LastBar != 0 && r.svc.Control.Topology().Has(cluster.Version6) && (!stats.SharesBars || len(r.state.AgesToLog()) > 0)
+	return stats.LastBar != 0 && (!stats.SharesBars || len(r.state.AgesToLog()) > 0)
 }
 
 func (r *replica) logAges(ctx context.Context) error {

@@ -18,7 +18,7 @@ type counter func(ctx context.Context, views []View, last int64) ([]int64, error
 
 // findEmptied returns the floats among some series that have no sealed point outside some spans, or nil if there are none.
 func (r *replica) findEmptied(ctx context.Context, ids []uint32, spans []state.Replaced, count counter) (*state.Emptied, error) {
-	if len(ids) == 0 || !r.svc.Control.Topology().Has(cluster.Version6) {
+	if len(ids) == 0 {
 		return nil, nil
 	}
 	census, err := r.state.TakeCensus(slices.Compact(slices.Sorted(slices.Values(ids))), spans)

@@ -59,7 +59,7 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 			return nil, err
 		}
 		e.from = e.done.Next
-		e.call, err = r.beginErasing(ctx, state.DeleteExtent(req.Selectors, req.Exact, req.First, req.Last), req)
+		e.call, err = r.beginErasing(ctx, state.DeleteExtent(req.Selectors, req.Exact, req.First, req.Last))
 		defer e.call.end(ctx)
 		if err != nil {
 			return nil, err

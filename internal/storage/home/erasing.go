@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -29,8 +28,7 @@ type erasing struct {
 }
 
 // beginErasing logs the bar, which must come before the call looks for its series. The call must end, even after an error.
-// around names as much as the extent or more, for leaders of release 0.6.0.
-func (r *replica) beginErasing(ctx context.Context, extent state.Extent, around *leaders.DeleteRequest) (*erasing, error) {
+func (r *replica) beginErasing(ctx context.Context, extent state.Extent) (*erasing, error) {
 	r.awaitOvertaken(ctx)
 	e := &erasing{replica: r, extent: extent}
 	if err := r.shareBars(ctx); err != nil {
@@ -40,7 +38,7 @@ func (r *replica) beginErasing(ctx context.Context, extent state.Extent, around 
 	r.overtaken.mu.Lock()
 	r.overtaken.by = append(r.overtaken.by, e)
 	r.overtaken.mu.Unlock()
-	_, err := e.propose(ctx, &state.Bar{}, state.Statement(r.svc.formerStatement(around), nil), 0)
+	_, err := e.propose(ctx, &state.Bar{}, state.Statement(nil), 0)
 	return e, err
 }
 

@@ -3,7 +3,6 @@ package home
 import (
 	"context"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -70,10 +69,7 @@ func (r *replica) expire(ctx context.Context) error {
 	if at == 0 {
 		at = r.expiryTime(now, logged)
 	}
-	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged), Noted: topology.Has(cluster.Version6)}
-	if !topology.Has(cluster.Version5) && slices.ContainsFunc(entry.Rules, func(r state.Rule) bool { return r.ClosedNanos > 0 }) {
-		return cluster.Errorf(cluster.Unavailable, "the clocks have gone back, so the cut-offs stand still until the upgrade is complete")
-	}
+	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged), Noted: true}
 	r.expirer.logged = nil // the entry may take effect although a step below fails
 	index, result, err := r.propose(ctx, &entry, nil)
 	if err != nil || result.Stale { // it is still due

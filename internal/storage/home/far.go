@@ -168,9 +168,6 @@ func (r *replica) countBacklog() error {
 func (r *replica) checkTables() error {
 	if plan := r.shelving(); r.state.TableBytes() > 2*plan.MostBytes && r.state.ShelvableBytes(plan) > plan.MostBytes {
 		r.svc.wake.Notify()
-		if !r.svc.Control.Topology().Has(cluster.Version5) {
-			return hopeless{cluster.Errorf(cluster.Overloaded, "group %d has no memory for more history until the upgrade is complete", r.group)}
-		}
 		return cluster.Errorf(cluster.Overloaded, "group %d has yet to put its history in manifests, and %s", r.group, BehindOnSeals)
 	}
 	return nil

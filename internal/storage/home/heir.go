@@ -39,7 +39,7 @@ type copier struct {
 }
 
 // copiesState reports whether any node could outlive the group's replicas.
-func copiesState(l *placement.Layout) bool { return l.Has(cluster.Version5) && l.DurableCopies() > 1 }
+func copiesState(l *placement.Layout) bool { return l.DurableCopies() > 1 }
 
 // keepsForHeir reports whether a node is to keep the group's dead files, which an heir might still count on.
 // A disk that is short of space keeps nothing.
@@ -48,8 +48,6 @@ func (r *replica) keepsForHeir(holder cluster.NodeID) bool {
 	switch {
 	case r.svc.isShort(holder):
 		return false
-	case !l.Has(cluster.Version5):
-		return r.hasLaggard(l, holder)
 	case !copiesState(l):
 		return false
 	case !r.state.Stats().CopyAllowsDeletes():
@@ -61,17 +59,6 @@ func (r *replica) keepsForHeir(holder cluster.NodeID) bool {
 
 func (s *Service) isShort(node cluster.NodeID) bool {
 	return slices.ContainsFunc(s.Space.Short(), func(disk space.Report) bool { return disk.Node == node })
-}
-
-// hasLaggard reports whether an override could make a voter the heir whose state may still name dead files.
-func (r *replica) hasLaggard(l *placement.Layout, holder cluster.NodeID) bool {
-	behind := r.svc.Host.Behind(r.group, r.state.Stats().Floor)
-	if slices.Contains(r.svc.Host.Status(r.group).Voters, holder) && !slices.Contains(behind, holder) {
-		return false // if it survives, its own replica is the better heir
-	}
-	return slices.ContainsFunc(behind, func(voter cluster.NodeID) bool {
-		return int(voter) <= len(l.Nodes) && (l.Node(voter).State == cluster.Active || l.Node(voter).State == cluster.Draining)
-	})
 }
 
 // copyDue lets a seal and its merges share a copy, which as a rule is still stored before the floor passes the first of them.
@@ -148,9 +135,6 @@ func (s *Service) serveCopies(_ context.Context, req *repair.Group) (*copiesRepl
 // Inherit completes the succession of this node's replica of a group, with the latest copy of its state that any node has.
 // It fails if the replica lacks acknowledged entries, and a node that may have them in a copy does not answer.
 func (s *Service) Inherit(ctx context.Context, t *cluster.Topology, group cluster.GroupID, heir *consensus.Succession) error {
-	if !t.Has(cluster.Version5) {
-		return nil
-	}
 	refs, silent := s.findCopies(ctx, t, group, heir.Lost)
 	for i := range refs {
 		data, err := s.Store.Download(ctx, &refs[i])

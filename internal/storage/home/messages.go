@@ -37,7 +37,6 @@ var agesMethod = rpc.NewMethod[agesRequest, agesReply]("home.Ages")
 // barsMethod asks a replica for its record of bars, likewise.
 var barsMethod = rpc.NewMethod[barsRequest, barsReply]("home.Bars")
 
-// These need cluster.Version5.
 var (
 	runsMethod   = rpc.NewMethod[cluster.FileRef, runsReply]("home.Runs")
 	copiesMethod = rpc.NewMethod[repair.Group, copiesReply]("home.Copies")

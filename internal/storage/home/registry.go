@@ -25,11 +25,6 @@ func (s *Service) servePut(ctx context.Context, put *registry.Put) (*registry.Ou
 		return nil, err
 	}
 	entry := &state.Put{Put: *put}
-	if put.Mirrors != nil && !s.Control.Topology().Has(cluster.Version6) {
-		if entry.Mirrors = nil; r.state.IsOver(*put.Mirrors) {
-			return &registry.Outcome{Clash: true}, nil
-		}
-	}
 	index, result, err := r.propose(ctx, entry, nil)
 	if err != nil {
 		return nil, err

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/holder"
-	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -33,7 +31,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	if req.Moves || req.Once != (state.WriteID{}) && r.state.HasReceipt(req.Once) {
 		deleted = nil
 	}
-	call, err := r.beginErasing(ctx, state.ReplaceExtent(deleted), deleteAround(deleted))
+	call, err := r.beginErasing(ctx, state.ReplaceExtent(deleted))
 	defer call.end(ctx)
 	if err != nil {
 		return nil, err
@@ -156,15 +154,6 @@ func partOfDevices(spans []state.Replaced) []byte {
 		b.AddColumn(span.Series.Device, "_", []int64{0}, []float64{0}, 0)
 	}
 	return b.Split(1)[0].Data
-}
-
-// deleteAround returns a delete that names all the points of the spans.
-func deleteAround(spans []state.Replaced) *leaders.DeleteRequest {
-	req := &leaders.DeleteRequest{First: math.MaxInt64, Last: math.MinInt64}
-	for _, span := range spans {
-		req.Exact, req.First, req.Last = append(req.Exact, span.Series), min(req.First, span.First), max(req.Last, span.Last)
-	}
-	return req
 }
 
 // countReplaced counts the neighbours together that have the same times.

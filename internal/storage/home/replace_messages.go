@@ -11,13 +11,13 @@ import (
 //go:generate go tool msgp -file replace_messages.go -o replace_messages_gen.go -io=false -tests=false
 //msgp:vartuple StageRequest StageReply ReplaceRequest ReplaceReply Step Steps
 
-// These need cluster.Version5. All calls of one replacement have the same ID in their headers.
+// All calls of one replacement have the same ID in their headers.
 var (
 	StageMethod   = rpc.NewMethod[StageRequest, StageReply]("home.Stage")
 	ReplaceMethod = rpc.NewMethod[ReplaceRequest, ReplaceReply]("home.Replace")
 )
 
-// StepsMethod is a leader's question to a gateway, for the steps of its replacements in one group. It needs cluster.Version6.
+// StepsMethod is a leader's question to a gateway, for the steps of its replacements in one group.
 var StepsMethod = rpc.NewMethod[repair.Group, Steps]("write.Steps")
 
 // StageRequest brings points of a replacement. Those of a series are later than in any earlier step.
@@ -54,7 +54,7 @@ type ReplaceRequest struct {
 	DryRun bool
 	// Moves says that the points of the spans are kept elsewhere. A write on its way then undoes nothing, and would be lost if kept out.
 	Moves bool
-	// Once, if not zero, names the receipt, and is the same in each of a client's tries. It needs cluster.Version6.
+	// Once, if not zero, names the receipt, and is the same in each of a client's tries.
 	Once state.WriteID
 	// Repeat waives Seen in a group that has replaced nothing since, and so has had no earlier try.
 	Repeat bool

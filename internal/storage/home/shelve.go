@@ -38,9 +38,6 @@ func (r *replica) shelving() *state.Shelving {
 
 func (r *replica) shelveDue() bool {
 	s, now := &r.shelver, r.svc.Runtime.Now()
-	if !r.svc.Control.Topology().Has(cluster.Version5) {
-		return false
-	}
 	s.due = nil
 	if now >= s.mendAt { // the slices have their own runs too
 		s.mendAt = now + r.svc.Tuning.FloorDelay/4

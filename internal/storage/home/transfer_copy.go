@@ -101,7 +101,7 @@ func (p *pageCopy) align(ctx context.Context, whole bool) error {
 	if all = p.state.Unaligned(all); len(all) == 0 {
 		return nil
 	}
-	_, err := p.log(ctx, &state.Align{Copy: p.index, Series: all, Era: p.svc.Control.Topology().Has(cluster.Version6)})
+	_, err := p.log(ctx, &state.Align{Copy: p.index, Series: all, Era: true})
 	return err
 }
 

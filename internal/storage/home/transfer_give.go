@@ -32,9 +32,6 @@ func (s *Service) serveChanges(ctx context.Context, req *regroup.ChangesRequest)
 
 // beginPass chooses the index of a pass, and makes sure that it lasts.
 func (r *replica) beginPass(ctx context.Context, req *regroup.ChangesRequest, page *regroup.Changes) error {
-	if err := regroup.CheckReleases(r.svc.Control.Topology()); err != nil {
-		return err
-	}
 	if stats := r.state.Stats(); req.HaltedIn == 0 && stats.HeadBytes > r.tombstoneLimit()/8 { // tombstones keep unsealed points unpacked
 		if err := r.seal(ctx, stats.Applied); err != nil {
 			return err

@@ -87,9 +87,6 @@ func (o *order) outcome(req *regroup.TakeRequest) (keepsUp bool, _ error) {
 
 func (s *Service) serveTake(ctx context.Context, req *regroup.TakeRequest) (*regroup.TakeReply, error) {
 	r, err := s.leader(req.Group)
-	if err == nil { // an older node may have begun the round
-		err = regroup.CheckReleases(s.Control.Topology())
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -260,10 +257,8 @@ func (c *copies) pass(ctx context.Context, req *regroup.TakeRequest) error {
 }
 
 func (c *copies) cutoffs() (all []state.Rule) {
-	if c.svc.Control.Topology().Has(cluster.Version6) {
-		for i := range c.givers {
-			all = append(all, c.givers[i].cutoffs...)
-		}
+	for i := range c.givers {
+		all = append(all, c.givers[i].cutoffs...)
 	}
 	return all
 }

@@ -126,8 +126,6 @@ func (c *Client) TakeBaton(ctx context.Context, holder uint64) (number uint64, i
 			switch {
 			case next.Standby != nil:
 				return cluster.StandbyRefusal(cluster.BadRequest)
-			case !next.Has(cluster.Version5):
-				return cluster.Errorf(cluster.BadRequest, "series can be renamed once the upgrade is complete: see `shardline admin upgrade`")
 			case next.HeldBaton().Number == 0:
 				next.Baton = &cluster.Baton{Number: next.Version, Holder: holder}
 			}

@@ -52,7 +52,7 @@ func (c *Client) AdoptSpentIDs(ctx context.Context, ids []uint64) error {
 	})
 }
 
-// MirrorDeleteIDs leaves a standby with just the IDs of the backup that it shows. It needs cluster.Version6.
+// MirrorDeleteIDs leaves a standby with just the IDs of the backup that it shows.
 func (c *Client) MirrorDeleteIDs(ctx context.Context, sb *cluster.Standby, ids []DeleteID, spent []uint64) error {
 	idsOf, spentOf := map[cluster.GroupID][]DeleteID{}, map[cluster.GroupID][]uint64{}
 	for _, d := range ids {

@@ -30,7 +30,7 @@ var (
 // RunningMethod is a leader's question to the node of a restore. It fails unless that run is going on there.
 var RunningMethod = rpc.NewMethod[state.Writer, rpc.Empty]("home.Running")
 
-// erasingMethod asks a node about the baton whose number is the Index. It needs cluster.Version5.
+// erasingMethod asks a node about the baton whose number is the Index.
 var erasingMethod = rpc.NewMethod[Question, Erasing]("leaders.Erasing")
 
 // Erasing says whether a node runs a delete or a replacement that comes before a baton.

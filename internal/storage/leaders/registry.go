@@ -17,19 +17,13 @@ var (
 
 // Put changes the registry, and returns once a cut covers that.
 func (c *Client) Put(ctx context.Context, put *registry.Put) (*registry.Outcome, error) {
-	if t := c.Control.Topology(); !t.Has(cluster.Version5) || t.Standby != nil {
+	if c.Control.Topology().Standby != nil {
 		if _, err := c.Control.ReadCut(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if !c.Control.Topology().Has(cluster.Version5) {
-		return nil, cluster.Errorf(cluster.BadRequest, "the cluster keeps tokens, boards and its trail once every node has been upgraded: see `shardline admin upgrade`")
-	}
 	if sb := c.Control.Topology().Standby; sb != nil && (put.Space == registry.Boards || put.Space == registry.Grants && sb.Tokens) {
 		return nil, cluster.StandbyRefusal(cluster.BadRequest)
-	}
-	if !c.Control.Topology().Has(cluster.Version6) {
-		put.Leeway = nil
 	}
 	return route.Call(ctx, c.Router, registry.Group, PutMethod, put)
 }
@@ -37,7 +31,7 @@ func (c *Client) Put(ctx context.Context, put *registry.Put) (*registry.Outcome,
 // Scan returns the next items of a table. With the last page they include every Put that had ended before this call.
 func (c *Client) Scan(ctx context.Context, space registry.Space, after uint64) (*registry.Page, error) {
 	cut, err := c.Control.ReadCut(ctx)
-	if err != nil || !c.Control.Topology().Has(cluster.Version5) {
+	if err != nil {
 		return new(registry.Page), err
 	}
 	return route.Call(ctx, c.Router, registry.Group, ScanMethod, &registry.Scan{Space: space, After: after, Index: cut[registry.Group]})

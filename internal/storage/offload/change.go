@@ -36,8 +36,6 @@ func (c *Change) check(t *cluster.Topology) error {
 	on, named := t.Offload != nil && t.Offload.To != 0, c.To.URL != ""
 	var why string
 	switch {
-	case !t.Has(cluster.Version5):
-		why = "offloading needs the upgrade to be complete: see `shardline admin upgrade`"
 	case c.Off && (named || c.After != nil):
 		why = "off goes with neither to nor after"
 	case !on && named != (c.After != nil), t.Offload == nil && !named && !c.Off:
@@ -159,11 +157,11 @@ func (s *Service) serveProbe(ctx context.Context, req *probeRequest) (*rpc.Empty
 		return nil, cluster.Errorf(cluster.BadRequest, "%s is inside the node's own directory, and would be lost with it", req.Store.URL)
 	}
 	in, err := s.Open(remote.Location(req.Store))
-	if err != nil || req.Entry == 0 && req.Trial == "" {
+	if err != nil || req.Trial == "" {
 		return &rpc.Empty{}, err
 	}
 	l := s.ledgerIn(in)
-	if shares, err := req.isMetBy(ctx, l); err != nil {
+	if shares, err := has(ctx, l.Store, req.Trial); err != nil {
 		return nil, err
 	} else if !shares {
 		return nil, cluster.Errorf(cluster.BadRequest, "it does not share %s with the other nodes: that must be the same place on all of them", req.Store.URL)
@@ -173,12 +171,4 @@ func (s *Service) serveProbe(ctx context.Context, req *probeRequest) (*rpc.Empty
 		return nil, err
 	}
 	return &rpc.Empty{}, in.Delete(ctx, trial)
-}
-
-func (req *probeRequest) isMetBy(ctx context.Context, l ledger.Ledger) (bool, error) {
-	if req.Trial != "" {
-		return has(ctx, l.Store, req.Trial)
-	}
-	head, err := l.Read(ctx, req.Entry)
-	return err == nil && head.ID == req.Store.ID && head.Damage == "" && (head.Number != req.Entry || uint64(head.Owners[ownerName]) == req.Token), err
 }

@@ -22,7 +22,6 @@ type claim struct {
 	at       cluster.OffloadStore
 	title    *title
 	takeOver bool
-	probed   bool // all nodes have shown that they share it
 }
 
 // planClaims makes all checks of a change's stores, and alters no ledger. It passes over a former store that fails
@@ -95,14 +94,11 @@ func (s *Service) planClaim(ctx context.Context, at cluster.OffloadStore, takeOv
 				"add --take-over to read them from the copy, and lose any that it lacks. The cause: %v", at.URL, original.URL, err)
 		}
 	}
-	probed := s.Control.Topology().Has(cluster.Version6)
-	if probed {
-		err = s.withTrial(ctx, tt, func(key string) error { return s.probeAll(ctx, &probeRequest{Store: at, Trial: key}) })
-	}
-	return &claim{at, tt, takeOver, probed}, err
+	err = s.withTrial(ctx, tt, func(key string) error { return s.probeAll(ctx, &probeRequest{Store: at, Trial: key}) })
+	return &claim{at, tt, takeOver}, err
 }
 
-// commit adds the claim's entry, and fills in the store's ID. Nodes of earlier releases are probed only then.
+// commit adds the claim's entry, and fills in the store's ID.
 func (s *Service) commit(ctx context.Context, cl *claim) error {
 	d := s.here()
 	d.Shared = cl.title.Shared
@@ -110,10 +106,8 @@ func (s *Service) commit(ctx context.Context, cl *claim) error {
 	if err != nil {
 		return err
 	}
-	if cl.at.ID, cl.at.Yielded = head.ID, false; cl.probed {
-		return nil
-	}
-	return s.probeAll(ctx, &probeRequest{Store: cl.at, Entry: head.Number, Token: uint64(head.Owners[ownerName])})
+	cl.at.ID, cl.at.Yielded = head.ID, false
+	return nil
 }
 
 // isSameStore reports whether a ledger is that of one of the topology's stores under another name, and no copy of it.

@@ -43,14 +43,9 @@ func (s *Service) serveNamed(ctx context.Context, req *namedRequest) (*judgeRepl
 		return nil, err
 	}
 	var reply judgeReply
-	inFull := s.Control.Topology().Has(cluster.Version6)
 	for _, f := range g.State().FilesOf(cluster.SliceFile) {
-		switch {
-		case !f.Ref.Offloaded() || f.Ref.StoreID() != req.Store:
-		case inFull:
+		if f.Ref.Offloaded() && f.Ref.StoreID() == req.Store {
 			reply.Needed, reply.Sizes = append(reply.Needed, objectOf(f.Ref)), append(reply.Sizes, f.Ref.Size)
-		case f.Ref.Object.Group == req.Group:
-			reply.Needed = append(reply.Needed, objectOf(f.Ref))
 		}
 	}
 	return &reply, nil

@@ -26,12 +26,12 @@ type uploadRequest struct {
 	As   cluster.Object
 }
 
-// probeRequest asks whether a node may use a store. With a Trial or an Entry of the ledger, the node must find that there, and be able to write.
+// probeRequest asks whether a node may use a store. With a Trial, the node must find that there, and be able to write.
 type probeRequest struct {
 	Store cluster.OffloadStore
-	Entry uint64
-	Token uint64
-	Trial string // a key; since cluster.Version6
+	Entry uint64 // unused
+	Token uint64 // unused
+	Trial string // a key
 }
 
 type progressRequest struct {
@@ -61,7 +61,7 @@ type object struct {
 	Checksum uint64
 }
 
-// namedRequest asks for the objects that a group names in a store. Before cluster.Version6, those are only the ones that it has uploaded.
+// namedRequest asks for the objects that a group names in a store.
 type namedRequest struct {
 	Group cluster.GroupID
 	Store uint64
@@ -74,5 +74,5 @@ type judgeRequest struct {
 
 type judgeReply struct {
 	Needed []object
-	Sizes  []int64 // of their slices, for a namedRequest since cluster.Version6
+	Sizes  []int64 // of their slices, for a namedRequest
 }

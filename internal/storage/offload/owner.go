@@ -160,13 +160,11 @@ func (s *Service) yield(ctx context.Context, tt *title) error {
 			at.Yielded = at.ID == tt.head.ID || s.hasYielded(t, at)
 			t.Offload = t.Offload.With(at)
 		}
-		if t.Has(cluster.Version6) {
-			t.YieldedAt = uint64(s.here().Site)
-		}
+		t.YieldedAt = uint64(s.here().Site)
 		return nil
 	})
 }
 
 func (s *Service) hasYielded(t *cluster.Topology, at cluster.OffloadStore) bool {
-	return at.Yielded && (t.YieldedAt == uint64(s.here().Site) || !t.Has(cluster.Version6))
+	return at.Yielded && t.YieldedAt == uint64(s.here().Site)
 }

@@ -13,7 +13,7 @@ import (
 //msgp:vartuple Running TakeRequest TakeReply HaltRequest SettleReply RecallRequest Recalled ChangesRequest Changes Changed ChangedRun WeighRequest Weights Weight Sizes
 //msgp:replace cluster.GroupID with:uint32
 
-// Package home serves these, which all need cluster.Version5. Any replica answers ReadsMethod, and only a leader the others.
+// Package home serves these. Any replica answers ReadsMethod, and only a leader the others.
 var (
 	TakeMethod    = rpc.NewMethod[TakeRequest, TakeReply]("home.Take")
 	ChangesMethod = rpc.NewMethod[ChangesRequest, Changes]("home.Changes")

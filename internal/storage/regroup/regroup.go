@@ -79,22 +79,12 @@ func (r *Regrouper) Run(ctx context.Context) {
 	}
 }
 
-// CheckReleases fails while some member's release would move devices without their erasures.
-func CheckReleases(t *cluster.Topology) error {
-	if t.Common() < cluster.Version6 {
-		return cluster.Errorf(cluster.BadRequest, "devices cannot change their groups until every node runs release 0.6.1 or later: see `shardline admin upgrade`")
-	}
-	return nil
-}
-
 // step returns how long to rest after it.
 func (r *Regrouper) step(ctx context.Context, t *cluster.Topology) (rest time.Duration, _ error) {
 	cells := t.Cells
 	switch growing := r.groups != len(t.Groups); {
 	case cells.Round != 0:
 		return 0, r.endOrphan(ctx, t)
-	case CheckReleases(t) != nil:
-		return weighEvery, nil
 	case cells.Placement != nil && cells.Placement.Waiting > 0:
 		return r.gather(ctx, t)
 	case !t.Gathering() && cells.Placement.Map.ByHash():

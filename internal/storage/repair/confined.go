@@ -29,7 +29,7 @@ type confining struct {
 // All files must lie where they belong.
 func (l *Leader) confining(layout *placement.Layout) []int64 {
 	c := l.Confinement
-	if placement.CellCount(layout.Topology) == 0 || !layout.Has(cluster.Version6) || layout.Gathering() || layout.HeedsLacking() ||
+	if placement.CellCount(layout.Topology) == 0 || layout.Gathering() || layout.HeedsLacking() ||
 		slices.ContainsFunc(layout.Nodes, func(n cluster.Node) bool { return n.State == cluster.Dead }) {
 		return nil
 	}

@@ -41,7 +41,7 @@ func unwanted(ref *cluster.FileRef) omitted {
 // trimSome rewrites a few side files without the levels that they need not have.
 func (k *keeper) trimSome(ctx context.Context) {
 	t := k.cfg.Topology()
-	for left := askedFiles; left > 0 && k.trimmed < len(k.wanted) && t.Has(cluster.Version5); k.trimmed++ {
+	for left := askedFiles; left > 0 && k.trimmed < len(k.wanted); k.trimmed++ {
 		info := &k.wanted[k.trimmed]
 		k.mu.RLock()
 		g, source, spare := k.groups[k.group], sourceOf(info.Ref), unwanted(info.Ref)

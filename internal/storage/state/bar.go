@@ -16,12 +16,9 @@ import (
 // An erasure may yet fail, so its Bar states nothing for the barRecord. Each Delete or Replace that takes effect does.
 // A group that takes devices logs a Bar that states their giver's erasures.
 
-// Statement returns the rest of a Bar's entry. former, which may be nil, is an encoded formerStatement that names as much or more.
-func Statement(former []byte, barred []Barred) []byte {
-	if former == nil {
-		former = msgp.AppendNil(nil)
-	}
-	data, _ := (&statement{barred}).MarshalMsg(former) // no field can fail to encode
+// Statement returns the rest of a Bar's entry.
+func Statement(barred []Barred) []byte {
+	data, _ := (&statement{barred}).MarshalMsg(msgp.AppendNil(nil)) // no field can fail to encode
 	return data
 }
 

@@ -65,7 +65,6 @@ type Dating struct {
 }
 
 // ShareBars makes the leader's record of bars, as of index Checked, that of all replicas, and a part of their checkpoints.
-// It needs cluster.Version6, like AgeBars.
 type ShareBars struct {
 	Checked uint64
 	Barred  []Barred

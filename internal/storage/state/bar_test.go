@@ -36,7 +36,7 @@ func textAt(name string, at int64) []byte {
 }
 
 func stating(extent Extent, moment Moment) []byte {
-	return Statement(nil, []Barred{{extent, []Onset{{Moment: moment}}}})
+	return Statement([]Barred{{extent, []Onset{{Moment: moment}}}})
 }
 
 // restart leaves the state with only what its checkpoint has.
@@ -126,7 +126,7 @@ func TestOnlyAReplaceThatTakesEffectKeepsPostsOut(t *testing.T) {
 		return r.do(&Replace{Spans: spans, Awaited: awaited, ID: WriteID{Low: r.Applied}, Barred: []Barred{{ReplaceExtent(spans), []Onset{{}}}}}, nil)
 	}
 	r.do(&ShareBars{}, nil)
-	r.do(&Bar{}, Statement(nil, nil))
+	r.do(&Bar{}, Statement(nil))
 	awaited := r.Applied + 1
 	r.want("one that nobody awaits keeps nothing out", replace(awaited-1).Stale && !keepsOut(r.State, numberAt("v", 5), 0))
 	for range 2 {
@@ -230,7 +230,7 @@ func TestADeleteThatPassesOverADeviceStandsForNoneThatErasedIt(t *testing.T) {
 	r := replayed{New(0), t}
 	r.do(&ShareBars{}, nil)
 	for i, except := range [][]Visited{nil, {{Homes: cluster.ByHash(1)}}} {
-		r.do(&Bar{}, Statement(nil, []Barred{{DeleteExtent([]string{"v"}, nil, 0, 9), []Onset{{Moment: Moment{1, 1, int64(i)}, Except: except}}}}))
+		r.do(&Bar{}, Statement([]Barred{{DeleteExtent([]string{"v"}, nil, 0, 9), []Onset{{Moment: Moment{1, 1, int64(i)}, Except: except}}}}))
 		r.want("an earlier post is kept out", keepsOut(r.State, numberAt("v", 5), 0))
 	}
 }

@@ -20,7 +20,7 @@ import (
 const kindEmptied byte = 71
 
 // Emptied makes integers of those of some series that have no points. The leader has found none in the files of index
-// Checked. It needs cluster.Version6.
+// Checked.
 type Emptied struct {
 	Checked uint64
 	Series  []uint32

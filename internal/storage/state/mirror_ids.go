@@ -13,7 +13,6 @@ const kindMirrorIDs byte = 70
 
 // MirrorIDs brings a standby's IDs of deletes nearer to those of the backup that it shows. Any other ID would stop a
 // delete that the backup's points have not had, and so would the progress of the cluster's own deletes, which goes too.
-// It needs cluster.Version6.
 type MirrorIDs struct {
 	// The standby had this epoch while it showed the backup, and Ended says that no round was under way.
 	Epoch   uint64
@@ -35,13 +34,6 @@ func placeOfTurn(turn registry.Turn) uint64 {
 func (s *State) isOver(turn registry.Turn) bool {
 	return placeOfTurn(turn) < s.MirroredTurn || !s.following() ||
 		slices.ContainsFunc(s.restoring, func(r Restoring) bool { return r.Key == standbyKey && r.Epoch > turn.Epoch })
-}
-
-// IsOver reports whether the standby has gone on since a turn, or been promoted.
-func (s *State) IsOver(turn registry.Turn) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.isOver(turn)
 }
 
 // enterTurn ends all earlier ones, unless it is over itself.

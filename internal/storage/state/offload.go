@@ -8,7 +8,7 @@ import "github.com/shardline/shardline/internal/model/cluster"
 const kindOffload byte = 45
 
 // Offload records where slices now lie. Each has an object that has been read back against its checksum, or else has
-// none, and all its holders have their copies again. It needs cluster.Version5.
+// none, and all its holders have their copies again.
 type Offload struct {
 	Job   uint64
 	Files []cluster.FileRef

@@ -7,7 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/model/registry"
 )
 
-// Put changes the registry. It needs cluster.Version5.
+// Put changes the registry.
 type Put struct{ registry.Put }
 
 func (*Put) kind() byte { return kindPut }

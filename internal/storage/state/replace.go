@@ -19,7 +19,7 @@ import (
 const kindReplace byte = 50
 
 // Replace erases spans of series, and adds files that have points only in those. Both happen at its index, so no snapshot
-// has one without the other. Whatever the spans held goes, so the files need no duplicate check. It needs cluster.Version5.
+// has one without the other. Whatever the spans held goes, so the files need no duplicate check.
 type Replace struct {
 	Spans    []Replaced
 	Jobs     []uint64 // that built the files
@@ -31,7 +31,7 @@ type Replace struct {
 	// may have lost some that the files would bring back.
 	Seen uint64
 	ID   WriteID // of its receipt
-	// Once has the entry only close its jobs if the group has that receipt already. It needs cluster.Version6.
+	// Once has the entry only close its jobs if the group has that receipt already.
 	Once   bool
 	Barred []Barred // as in Delete
 	// Emptied, if not nil, is applied once the spans are erased.

@@ -29,7 +29,7 @@ func (s *State) following() bool {
 	return slices.ContainsFunc(s.restoring, func(r Restoring) bool { return r.Key == standbyKey && r.Attempt != 0 })
 }
 
-// Retract erases spans of series for a standby's round. It needs cluster.Version5.
+// Retract erases spans of series for a standby's round.
 type Retract struct {
 	By      Writer
 	Spans   []Replaced

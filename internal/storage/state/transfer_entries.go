@@ -10,7 +10,7 @@ import (
 //msgp:vartuple Round Expect Align Aligned Erasure Ready Halt Settle Transit FormerHomes Progress Visited storedTransfers
 //msgp:replace cluster.GroupID with:uint32
 
-// Round is a change of homes, as one group knows it. All entries of this file need cluster.Version5.
+// Round is a change of homes, as one group knows it.
 type Round struct {
 	Number        uint64
 	Before, After cluster.Homes // of which only the group's own devices count
@@ -28,7 +28,7 @@ type Expect struct {
 type Align struct {
 	Copy   uint64
 	Series []Aligned
-	Era    bool // earlier snapshots keep their cut-offs; this needs cluster.Version6
+	Era    bool // earlier snapshots keep their cut-offs
 }
 
 // Aligned is what a series loses, and if Whole its type and cut-off.
@@ -48,7 +48,7 @@ type Ready struct {
 	Copy    uint64
 	Try     uint32
 	Deletes [][]Progress // of each group that gives devices
-	// Cutoffs are those groups' rules, without selectors. The taker closes their expired times to new series. They need cluster.Version6.
+	// Cutoffs are those groups' rules, without selectors. The taker closes their expired times to new series.
 	Cutoffs []retention.Rule
 }
 
