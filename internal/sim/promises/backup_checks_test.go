@@ -97,19 +97,6 @@ func TestWritesGoOnIfANodeFailsWhileItKeepsThemOut(t *testing.T) {
 	})
 }
 
-func TestARestoreKeepsNoWriteOutWhileNodesCanGoBack(t *testing.T) {
-	t.Parallel()
-	besideAStore(t, 2, cluster.Version5, (*storeHistory).addTwice, func(s *secondSite) {
-		s.every(100*time.Microsecond, func() {
-			if s.topology().Lockout != nil {
-				s.World.Failf("there is a lockout, which release 0.6.0 would never end")
-			}
-		})
-		s.mustHaveProblems(backups.Restore, 0)
-		s.stopClients()
-	})
-}
-
 func (r *rig) putBoards(prefix string, count, size int) {
 	for i := range count {
 		r.surely(func(ctx context.Context, n *node.Node) error {
@@ -134,31 +121,16 @@ func (h *storeHistory) addEveryKind(r *rig) {
 	h.backUp(r, false)
 }
 
-func TestAnEarlierVersionRestoresAllThatIsAskedOrNothing(t *testing.T) {
+func TestAClusterInAnUpgradeRestoresAndFollowsEveryKind(t *testing.T) {
 	t.Parallel()
-	besideAStore(t, 2, cluster.Version4, (*storeHistory).addEveryKind, func(s *secondSite) {
-		before := s.topology()
-		for _, selectors := range [][]string{nil, {"power", "count"}, {"power", "mode"}} {
-			_, err := s.try(s.Any(), backups.Request{Action: backups.Restore, Selectors: selectors})
-			s.mustBeAsItWas(before)
-			if got := s.countVia(s.Any()); !cluster.Is(err, cluster.BadRequest) || got != 0 {
-				s.World.Failf("a restore of %q has stored %d points, and got %v", selectors, got, err)
-			}
-		}
-		_, err := s.try(s.Any(), backups.Request{Action: backups.Restore, Selectors: []string{"power"}})
-		if s.Must(err); s.countVia(s.Any()) != 12 {
-			s.World.Failf("the floats were not restored")
-		}
-	})
-	besideAStore(t, 2, cluster.Version4, func(h *storeHistory, r *rig) { r.putBoards("theirs", 1, 1); h.addTwice(r) }, (*secondSite).mustRefuseToRestore)
-	besideAStore(t, 2, cluster.Version5, (*storeHistory).addEveryKind, func(s *secondSite) {
+	besideAStore(t, 2, cluster.OldestVersion, (*storeHistory).addEveryKind, func(s *secondSite) {
 		s.mustHaveProblems(backups.Restore, 0)
 		s.mustShow(0)
 	})
-	besideAStore(t, 2, cluster.Version5, (*storeHistory).addEveryKind, func(s *secondSite) {
+	besideAStore(t, 2, cluster.OldestVersion, (*storeHistory).addEveryKind, func(s *secondSite) {
 		s.upgradeAllUnderHold()
 		s.Must(s.followVia(s.Any()))
-		s.takeAllBack()
+		s.roll(s.Machines, cluster.OldestVersion)
 		s.awaitNewest()
 		s.mustShow(0)
 	})
@@ -199,11 +171,7 @@ func TestAClusterGivesUpItsPointsOnlyForAWholeBackup(t *testing.T) {
 
 func TestABulkWriteOutlastsARestoreThatBeginsBesideIt(t *testing.T) {
 	t.Parallel()
-	for name, release := range map[string]cluster.Version{"with a lockout": 0, "without": cluster.Version5} {
-		t.Run(name, func(t *testing.T) {
-			besideAStore(t, 24, release, (*storeHistory).addTwice, (*secondSite).restoreBesideABulkWrite)
-		})
-	}
+	besideAStore(t, 24, 0, (*storeHistory).addTwice, (*secondSite).restoreBesideABulkWrite)
 }
 
 // The backup's windows are twice as long as the cluster's, and the write goes straight into files.
@@ -266,30 +234,28 @@ func TestARestoreReversesNoRuleThatIsSetMeanwhile(t *testing.T) {
 		r.Must(r.changeRules(r.Any(), keepFor(1, "vibration")))
 		h.addTwice(r)
 	}
-	for _, release := range []cluster.Version{cluster.Version5, cluster.Version6} {
-		besideAStore(t, 16, release, source, func(s *secondSite) {
-			m, site := s.Any(), keepFor(2, `{site="none"}`)
-			n := s.nodes[m.Process]
-			hasPoints, asked := n.Backups.HasPoints, 0
-			n.Backups.HasPoints = func(ctx context.Context) (bool, error) {
-				if asked++; asked == 2 || release < cluster.Version6 {
-					n.Backups.HasPoints = hasPoints
-					defer m.Process.Sleep(s.World.Between(0, time.Millisecond<<s.World.Rand.IntN(7)))
-					defer s.World.Main().Go(func() { _ = s.changeRules(s.Any(), site) }) // refused if it comes second
-				}
-				return hasPoints(ctx)
+	besideAStore(t, 16, 0, source, func(s *secondSite) {
+		m, site := s.Any(), keepFor(2, `{site="none"}`)
+		n := s.nodes[m.Process]
+		hasPoints, asked := n.Backups.HasPoints, 0
+		n.Backups.HasPoints = func(ctx context.Context) (bool, error) {
+			if asked++; asked == 2 {
+				n.Backups.HasPoints = hasPoints
+				defer m.Process.Sleep(s.World.Between(0, time.Millisecond<<s.World.Rand.IntN(7)))
+				defer s.World.Main().Go(func() { _ = s.changeRules(s.Any(), site) }) // refused if it comes second
 			}
-			_, err := s.try(m, backups.Request{Action: backups.Restore})
-			if cluster.Is(err, cluster.BadRequest) {
-				s.mustRefuseToRestore()
-				site.Delete = true
-				s.Must(s.changeRules(m, site))
-				_, err = s.try(m, backups.Request{Action: backups.Restore})
-			}
-			s.Must(err)
-			if s.mustShow(0); len(s.topology().Retention) > 0 || s.topology().Suspended[0].Selector != "vibration" {
-				s.World.Failf("%v are in force, and %v suspended", s.topology().Retention, s.topology().Suspended)
-			}
-		})
-	}
+			return hasPoints(ctx)
+		}
+		_, err := s.try(m, backups.Request{Action: backups.Restore})
+		if cluster.Is(err, cluster.BadRequest) {
+			s.mustRefuseToRestore()
+			site.Delete = true
+			s.Must(s.changeRules(m, site))
+			_, err = s.try(m, backups.Request{Action: backups.Restore})
+		}
+		s.Must(err)
+		if s.mustShow(0); len(s.topology().Retention) > 0 || s.topology().Suspended[0].Selector != "vibration" {
+			s.World.Failf("%v are in force, and %v suspended", s.topology().Retention, s.topology().Suspended)
+		}
+	})
 }

@@ -3,15 +3,12 @@ package promises
 import (
 	"context"
 	"math"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/admission/memory"
-	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	door "github.com/shardline/shardline/internal/gateway/write"
@@ -102,16 +99,16 @@ func TestAnErasureKeepsOutJustTheEarlierPostsThatItNames(t *testing.T) {
 		event   func(r *rig, gateway *sim.Machine)
 	}{
 		"restarts":                   {0, (*rig).restartAllBut},
-		"restarts in a held upgrade": {cluster.Version5, (*rig).restartInTurnAllBut},
+		"restarts in a held upgrade": {cluster.OldestVersion, (*rig).restartInTurnAllBut},
 		"a split":                    {0, split},
-		"a split in a held upgrade":  {cluster.Version5, split},
-		"a move to a new group in a held upgrade": {cluster.Version5, func(r *rig, gateway *sim.Machine) {
+		"a split in a held upgrade":  {cluster.OldestVersion, split},
+		"a move to a new group in a held upgrade": {cluster.OldestVersion, func(r *rig, gateway *sim.Machine) {
 			r.moveAllTo(1)
 			split(r, gateway)
 			r.moveAllTo(2)
 		}},
 		"a move":                   {0, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
-		"a move in a held upgrade": {cluster.Version5, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
+		"a move in a held upgrade": {cluster.OldestVersion, func(r *rig, _ *sim.Machine) { r.moveAllTo(0) }},
 		"all of them": {0, func(r *rig, gateway *sim.Machine) {
 			r.moveAllTo(1)
 			split(r, gateway)
@@ -176,29 +173,27 @@ func TestAnEarlierErasureDropsNoPostWhileAClusterComesBack(t *testing.T) {
 // The gateway is away during the erasures, and the node that logged some of them stays off.
 func TestReplicasDateTheirErasuresAcrossARestart(t *testing.T) {
 	t.Parallel()
-	for _, release := range []cluster.Version{cluster.Version5, cluster.Version6} {
-		placed(t, 3, shape{nodes: 5, groups: 5, release: release}, func(r *rig) {
-			r.boot = "first"
-			gateway := r.Machines[0]
-			gateway.Kill()
-			began := r.World.Now()
-			r.eraseFields(r.Machines[1])
-			r.Sleep(3 * time.Second)
-			for _, m := range r.Machines[1:] {
-				m.Kill()
-			}
-			gateway.Start()
-			after := gateway.Process.Now()
-			before := after - (r.World.Now() - began)
-			r.Sleep(90 * time.Second)
-			for _, m := range r.Machines[1:4] {
-				m.Start()
-			}
-			r.Sleep(10 * time.Second)
-			r.postLeft(gateway, before, "wind", 5, false)
-			r.postLeft(gateway, after, "wind", 6, true)
-		})
-	}
+	placed(t, 3, shape{nodes: 5, groups: 5}, func(r *rig) {
+		r.boot = "first"
+		gateway := r.Machines[0]
+		gateway.Kill()
+		began := r.World.Now()
+		r.eraseFields(r.Machines[1])
+		r.Sleep(3 * time.Second)
+		for _, m := range r.Machines[1:] {
+			m.Kill()
+		}
+		gateway.Start()
+		after := gateway.Process.Now()
+		before := after - (r.World.Now() - began)
+		r.Sleep(90 * time.Second)
+		for _, m := range r.Machines[1:4] {
+			m.Start()
+		}
+		r.Sleep(10 * time.Second)
+		r.postLeft(gateway, before, "wind", 5, false)
+		r.postLeft(gateway, after, "wind", 6, true)
+	})
 }
 
 // All machines reboot, so nobody knows how old the erasures are.
@@ -300,42 +295,13 @@ func (r *rig) upgradeUnderHold(machines []*sim.Machine) {
 	r.roll(machines, cluster.NewestVersion)
 }
 
-func TestNoDeviceMovesWhileANodeWouldLeaveItsErasuresBehind(t *testing.T) {
-	t.Parallel()
-	placed(t, 2, shape{nodes: 3, groups: 2, release: cluster.Version5}, func(r *rig) {
-		r.upgradeUnderHold(r.Machines[1:])
-		err := r.on(r.Machines[1], requestLimit, func(ctx context.Context, n *node.Node) error {
-			_, err := n.PlaceBy(ctx, admin.PlacementChange{Label: "farm"})
-			return err
-		})
-		r.sendAllTo(0)
-		if r.Sleep(time.Minute); !cluster.Is(err, cluster.BadRequest) || r.gathered() == nil {
-			r.World.Failf("a new label got %v, and the move %v", err, r.gathered())
-		}
-		r.upgradeUnderHold(r.Machines[:1])
-		r.Await(recoveryLimit, r.gathered)
-	})
-}
-
-// loseKeptRecords leaves the replicas with no record of bars on disk, as release 0.6.0 does.
-func (r *rig) loseKeptRecords() {
-	for _, m := range r.Machines {
-		for _, file := range m.Disk.Files() {
-			if strings.HasSuffix(file, ".record") {
-				m.Disk.Rot(file)
-			}
-		}
-	}
-}
-
-// postInOutage returns what became of a post that waited for a cluster of version 5 to come back, long after an erasure.
+// postInOutage returns what became of a post that waited for a cluster to come back, long after an erasure.
 func postInOutage(t *testing.T, wait time.Duration) (outcome error) {
-	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Version5} }, func(r *rig) {
+	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.OldestVersion} }, func(r *rig) {
 		gateway := r.Machines[0]
 		r.eraseFields(gateway)
 		r.writeFor(2 * r.homeTuning.FloorDelay)
 		r.Sleep(wait)
-		r.loseKeptRecords()
 		for _, m := range r.Machines {
 			putBack(m, m.Disk)
 		}
@@ -354,26 +320,27 @@ func postInOutage(t *testing.T, wait time.Duration) (outcome error) {
 	return outcome
 }
 
-func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfARestart(t *testing.T) {
+func TestAnOldErasureDropsNoPostOfARestart(t *testing.T) {
 	t.Parallel()
 	if err := postInOutage(t, time.Second); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfALongOutage(t *testing.T) {
+func TestAnOldErasureDropsNoPostOfALongOutage(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "old_delete_drops_posts_in_upgrade", postInOutage(t, 20*time.Second), `.*a delete overtook the write on its way to group 0, .*`)
+	if err := postInOutage(t, 20*time.Second); err != nil {
+		t.Error(err)
+	}
 }
 
 // postAcrossRestart returns what became of a post that waited in an upgrade, while other points were erased and all replicas restarted.
-func postAcrossRestart(t *testing.T, beforeRestart func(*rig)) (outcome error) {
-	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.Version5} }, func(r *rig) {
+func postAcrossRestart(t *testing.T) (outcome error) {
+	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.OldestVersion} }, func(r *rig) {
 		r.upgradeAllUnderHold()
 		gateway := r.Machines[0]
 		r.eraseFields(gateway)
 		r.writeFor(2 * r.homeTuning.FloorDelay)
-		beforeRestart(r)
 		r.restartCold(r.Machines...)
 		r.Await(recoveryLimit, r.ready)
 		r.postLeft(gateway, gateway.Process.Now()-time.Hour, "wind", 5, false)
@@ -387,15 +354,9 @@ func postAcrossRestart(t *testing.T, beforeRestart func(*rig)) (outcome error) {
 
 func TestAnUnrelatedErasureDropsNoPostWhenAllReplicasRestartInAnUpgrade(t *testing.T) {
 	t.Parallel()
-	if err := postAcrossRestart(t, func(*rig) {}); err != nil {
+	if err := postAcrossRestart(t); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestAnUnrelatedErasureDropsNoPostWhenAllReplicasRestartFromAnEarlierRelease(t *testing.T) {
-	t.Parallel()
-	outcome := postAcrossRestart(t, (*rig).loseKeptRecords)
-	knownbug.Expect(t, "held_restart_drops_unrelated_posts", outcome, `.*a delete overtook the write on its way to group 0, .*`)
 }
 
 // deleteYawIn does one group's share of a delete, whose ID is always the same.

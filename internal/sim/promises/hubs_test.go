@@ -5,19 +5,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
 )
 
 // simulateHubs creates a cluster in which every small write goes by way of a hub.
-func simulateHubs(seed uint64, release cluster.Version, main func(*rig)) sim.Result {
-	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 3, windows: 3, hubParts: 1, release: release} }, main)
+func simulateHubs(seed uint64, main func(*rig)) sim.Result {
+	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 3, windows: 3, hubParts: 1} }, main)
 }
 
 func TestHubsKeepThePromisesUnderFaults(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
-		return simulateHubs(seed, 0, func(r *rig) {
+		return simulateHubs(seed, func(r *rig) {
 			for range 12 { // a crowd, whose late points and replays share bundles
 				r.every(time.Duration(1+seed%2*20)*30*time.Millisecond, r.writeSome)
 			}
@@ -33,13 +32,9 @@ func TestHubsKeepThePromisesUnderFaults(t *testing.T) {
 // No gateway has a crowd of its own, so only the hub can share their syncs.
 func TestGatewaysShareSyncsAtAHubAndOutlastIt(t *testing.T) {
 	t.Parallel()
-	t.Run("three control voters", func(t *testing.T) { shareSyncsAtAHub(t, cluster.Version4, 3) })
-	t.Run("five", func(t *testing.T) { shareSyncsAtAHub(t, 0, 5) })
-}
-
-func shareSyncsAtAHub(t *testing.T, release cluster.Version, voters int) {
+	const voters = 5
 	sim.Seeds(t, 4, func(seed uint64) sim.Result {
-		return simulateHubs(seed, release, func(r *rig) {
+		return simulateHubs(seed, func(r *rig) {
 			replicas := r.topologies[0].Groups[0].Replicas
 			hub := r.Machines[replicas[len(replicas)-1]-1]
 			gateways := slices.DeleteFunc(slices.Clone(r.Machines), func(m *sim.Machine) bool { return m == hub })

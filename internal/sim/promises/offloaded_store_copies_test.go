@@ -113,25 +113,3 @@ func TestAMoveThatIsCalledOffLeavesNothingInTheOtherStore(t *testing.T) {
 		})
 	})
 }
-
-// Release 0.6.0 can clear no field of a topology that has one which it does not know.
-func TestUntilTheUpgradeIsCompleteACopyYieldsWithNoNewField(t *testing.T) {
-	t.Parallel()
-	sim.Seeds(t, 1, func(seed uint64) sim.Result {
-		size := shape{nodes: 3, groups: 1, windows: 2, addresses: true, release: cluster.Version5}
-		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
-			r.offloadHistory()
-			s := &site{rig: r}
-			copies := s.copyOf(r.Machines...)
-			for _, m := range copies {
-				r.releases[m.ID] = size.release
-			}
-			s.awaitCopy(copies)
-			r.Sleep(time.Minute)
-			got := r.nodes[copies[0].Process].Control.Topology()
-			if got.Has(cluster.Version6) || !got.Offload.Stores[0].Yielded || got.YieldedAt != 0 {
-				r.World.Failf("at version %d the copy has %+v, and yielded at %d", got.InUse(), got.Offload, got.YieldedAt)
-			}
-		})
-	})
-}

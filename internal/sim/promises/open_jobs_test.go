@@ -303,8 +303,8 @@ const holdTime = 28 * time.Second
 // besideAnOpenJob calls strike with the holders of a job's file while that is held. Every other cluster is not yet upgraded.
 func besideAnOpenJob(seed uint64, groups int, run func(*openJob), strike func(*openJob, []*sim.Machine)) sim.Result {
 	size := shape{nodes: 12, groups: groups, windows: 4, filePoints: 1 << 20}
-	if seed%2 == 0 && groups == 1 { // transfers wait for the upgrade
-		size.release = cluster.Version5
+	if seed%2 == 0 {
+		size.release = cluster.OldestVersion
 	}
 	return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 		j := &openJob{rig: r, gateway: r.Machines[r.topology().Groups[0].Replicas[0]-1]}

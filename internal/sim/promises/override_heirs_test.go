@@ -110,11 +110,10 @@ func TestAnHeirOnAnOldDiskFindsItsSlices(t *testing.T) {
 	})
 }
 
-// No copies of the state are made yet, so the holders keep what the laggard names.
 func TestAnHeirThatWasAwayInAnUpgradeFindsItsSlices(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateSealedAs(seed, cluster.Version4, func(r *rig) {
+		return simulateSealedAs(seed, cluster.OldestVersion, func(r *rig) {
 			l, _ := r.leaveALaggard(false)
 			_, err := r.override(l.heir, l.lost...)
 			r.Must(err)

@@ -179,24 +179,3 @@ func (r *rig) freezeBackup(call, ending string, heard, outdated bool) {
 		r.World.Failf("%v is left", r.backups.Files())
 	}
 }
-
-func TestNodesOfTheLastReleaseMakeAndPruneBackupsWhileAnyLives(t *testing.T) {
-	t.Parallel()
-	size := func(*sim.World) shape { return shape{nodes: 4, groups: 2, windows: 2, release: cluster.Version4} }
-	result := simulateShape(1, size, func(r *rig) {
-		r.roll(r.Machines[:3], cluster.NewestVersion)
-		for _, req := range []backups.Request{{Action: backups.Create}, {Action: backups.Prune, Keep: 1}} {
-			if _, err := r.try(r.Machines[0], req); !cluster.Is(err, cluster.Unavailable) || !strings.Contains(err.Error(), "upgraded") {
-				r.World.Failf("%s got %v", req.Action, err)
-			}
-		}
-		r.Machines[3].Kill()
-		r.Await(10*time.Minute, func() error {
-			_, err := r.try(r.Machines[0], backups.Request{Action: backups.Create})
-			return err
-		})
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-}

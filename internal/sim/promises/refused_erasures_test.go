@@ -59,7 +59,7 @@ func TestAReplacementThatErasesNothingKeepsNoPostOut(t *testing.T) {
 
 func TestARefusedReplacementKeepsNoPostOutDuringAnUpgrade(t *testing.T) {
 	t.Parallel()
-	placed(t, 1, shape{nodes: 5, groups: 2, release: cluster.Version5}, func(r *rig) {
+	placed(t, 1, shape{nodes: 5, groups: 2, release: cluster.OldestVersion}, func(r *rig) {
 		gateway, other := r.Machines[0], r.Machines[1]
 		name := series.Series{Name: "power", Device: device(firstLeftDevice)}
 		asked := &chart.Replacement{Next: eachRow([]chart.Line{{Series: name, T: []int64{secondOfHistory(0), secondOfHistory(9)}, V: []float64{1, 1}}})}

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
@@ -290,36 +288,6 @@ func TestADrainedNodeThatIsDownHoldsUpNoOffloading(t *testing.T) {
 				r.awaitOffload(r.Any())
 			}
 			r.requireHistory()
-		})
-	})
-}
-
-// A short silence is not enough, since the older node may still be pruning.
-func TestBackupsAreLeftToAnOlderDrainedNodeOnlyUntilItWouldBeDead(t *testing.T) {
-	t.Parallel()
-	size := shape{nodes: 4, groups: 2, windows: 2, release: cluster.Version4}
-	sim.Seeds(t, 6, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
-			backUp := func() error {
-				_, err := r.act(backups.Request{Action: backups.Create}, time.Minute, ignoreProgress)
-				return err
-			}
-			r.writeHistory()
-			old := r.Machines[3]
-			r.roll(r.Machines[:3], cluster.NewestVersion)
-			r.Must(r.changeNode(old, admin.Drain))
-			r.Sleep(time.Minute)
-			old.Kill() // an earlier absence does not count
-			r.Sleep(r.deadAfter + 5*time.Second)
-			old.Start()
-			r.Sleep(10 * time.Second)
-			old.Retire()
-			for dead := r.World.Now() + r.deadAfter; r.World.Now() < dead; r.Sleep(time.Second / 2) {
-				if err := backUp(); r.World.Now() < dead && !strings.Contains(fmt.Sprint(err), "until all nodes are upgraded") {
-					r.World.Failf("a backup beside the older node gives %v", err)
-				}
-			}
-			r.Await(10*time.Second, backUp)
 		})
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/durable"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -411,14 +410,4 @@ func TestARestoreWhoseAnswerWasLostSucceedsWhenRepeated(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) { r.Must(r.repeatUnheardRestore()) })
 	})
-}
-
-func TestARestoreWhoseAnswerWasLostInAnUpgradeSucceedsWhenRepeated(t *testing.T) {
-	t.Parallel()
-	var outcome error
-	size := shape{nodes: 3, groups: 2, windows: 2, release: cluster.Version5}
-	if result := simulateShape(1, func(*sim.World) shape { return size }, func(r *rig) { outcome = r.repeatUnheardRestore() }); result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "short_restore_refused_after_failover", outcome, `.*the cluster is not empty.*`)
 }

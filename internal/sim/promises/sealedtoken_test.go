@@ -29,7 +29,7 @@ func TestATokenFromBeforeASealMovesNoRawPoints(t *testing.T) {
 
 func TestATokenFromBeforeASealSeesKeptAndFetchedRunsOnce(t *testing.T) {
 	t.Parallel()
-	_ = tokenAcrossASeal(t, cluster.Version4, 3, 2000) // which has no masks, and so fetches a long run
+	_ = tokenAcrossASeal(t, cluster.OldestVersion, 3, 2000)
 	_ = tokenAcrossASeal(t, 0, 3, 2000)
 	_ = tokenAcrossASeal(t, 0, 3, 5)
 }

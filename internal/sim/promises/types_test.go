@@ -4,14 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"testing"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
-	"github.com/shardline/shardline/internal/sim"
 )
 
 // requireType writes an integer through the first node, and asks the last for its series' type.
@@ -30,18 +27,4 @@ func (r *rig) requireType(name string, t int64, want series.Type) {
 		}
 		return err
 	}))
-}
-
-func TestNoTypeIsLoggedUntilEveryNodeKnowsTypes(t *testing.T) {
-	t.Parallel()
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Version4} }, func(r *rig) {
-			r.roll(r.Machines[:2], cluster.NewestVersion)
-			r.requireType("before", 1, series.Float)
-			r.roll(r.Machines[2:], cluster.NewestVersion)
-			r.requireVersion(cluster.NewestVersion)
-			r.requireType("before", 2, series.Float)
-			r.requireType("after", 2, series.Integer)
-		})
-	})
 }
