@@ -104,8 +104,8 @@ func (in *aggregateJSON) parseHolding(req *chart.AggregateRequest) (err error) {
 	switch req.Previous = in.Interpolate == "previous"; {
 	case !req.Previous && in.Interpolate != "":
 		return badField("interpolate", "%.32q is not \"previous\"; leave it out for straight lines between the points", in.Interpolate)
-	case in.Bins == nil && !req.Previous && req.Hold > 0:
-		return badField("hold", "it needs \"interpolate\": \"previous\", or bins")
+	case in.Bins == nil && !req.Previous && req.Hold > 0 && !(req.Functions | req.Each).Has(chart.TimeWeightedMean):
+		return badField("hold", "it needs \"interpolate\": \"previous\", time_weighted_mean or bins")
 	case (req.Functions | req.Each).Has(chart.Increase) && (req.Previous || in.Bins != nil):
 		return badField("functions", "increase goes from each point to the next, so it takes neither interpolate nor bins")
 	case in.Bins == nil:

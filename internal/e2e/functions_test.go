@@ -98,10 +98,10 @@ func functionStatement(rng *rand.Rand) string {
 		}), windows+fill+order+limit+zone)
 	case 5:
 		return from(some(func() string { return stageCall(rng, field()) }), " GROUP BY *"+order+limit)
-	case 6: // InfluxDB sends each group's last integral out of order
-		where = pick(rng, "turbine = 'T0' AND ", "turbine = 'T12' AND ") + valueCondition(rng)
+	case 6: // InfluxDB sends each group's last integral out of order, joins across a condition on values, and has no rows for empty windows
+		where = pick(rng, "turbine = 'T0' AND ", "turbine = 'T12' AND ")
 		return from(some(func() string { return "integral(" + field() + pick(rng, ")", ", 1h)", ", 1h) / 1000") }),
-			pick(rng, " GROUP BY *", " GROUP BY time("+every+"), *"+pick(rng, "", " fill(0)"))+limit+zone)
+			pick(rng, " GROUP BY *"+limit, " GROUP BY time("+every+"), *"+pick(rng, "", " fill(0)"))+zone)
 	case 7:
 		column := pick(rng, "top(power, 3)", "bottom(power, 1)", "top(power, turbine, 2)", "bottom(power, site, turbine, 4)", "distinct(wind)")
 		return from(column, pick(rng, "", " GROUP BY site", windows)+zone)

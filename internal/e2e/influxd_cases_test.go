@@ -78,37 +78,6 @@ func TestTheIntegralOfADeviceWhoseTagChangesIsInfluxDBs(t *testing.T) {
 	)
 }
 
-func TestAGroupWhoseSeriesTakeTurnsIsRightOrRefused(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, 1)
-	s.writeSeconds("farm", modeLines()...)
-	var overlapping []string // two collectors, of which each goes on for a while after the other has taken over
-	for minute := range 1440 {
-		for collector := range 2 {
-			if (minute+120*collector)%240 < 125 {
-				overlapping = append(overlapping, fmt.Sprintf("meter,collector=%d flow=5 %d", collector, 60*minute))
-			}
-		}
-	}
-	s.writeSeconds("farm", overlapping...)
-	s.wantRows("farm", map[string]string{
-		`SELECT integral(power, 1m) FROM scada GROUP BY turbine`:    "only in mode may take turns",
-		`SELECT integral(power, 1m) FROM scada`:                     "only in mode may take turns",
-		`SELECT integral(power, 1m) FROM (SELECT power FROM scada)`: "only in mode may take turns",
-		`SELECT integral(flow, 1m) FROM meter`:                      "take turns",
-
-		`SELECT integral(f, 1m) FROM (SELECT mean(flow) AS f FROM meter GROUP BY time(1m)) WHERE time < 1d`: "[[0 7195]]",
-		`SELECT sum(e) FROM (SELECT integral(flow, 1m) AS e FROM meter GROUP BY *)`:                         "[[0 13815]]",
-	})
-	for _, name := range []string{"power", "flow"} {
-		body := `{"series": ["` + name + `"], "functions": ["time_weighted_mean"], "by": []}`
-		r, err := http.Post(s.URLs()[0]+"/api/v1/aggregate", "application/json", strings.NewReader(body))
-		s.check(err)
-		s.wantText(string(must(io.ReadAll(r.Body))), "take turns")
-		s.check(r.Body.Close())
-	}
-}
-
 func (s *site) askForCSV(server string, form url.Values) (int, string) {
 	req := must(http.NewRequestWithContext(s.t.Context(), http.MethodGet, server+"/query?db=farm&"+form.Encode(), http.NoBody))
 	req.Header.Set("Accept", "application/csv")

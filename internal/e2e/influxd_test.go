@@ -192,6 +192,7 @@ func compareWithInfluxd(t *testing.T, statements int, odd []string, random func(
 		}
 		want, theirRefusal := ask(theirs, statement)
 		nullForLackingTags(statement, want)
+		passOnEmptyWindows(statement, got, want)
 		if mend != nil {
 			want = mend(statement, got, want)
 		}

@@ -19,7 +19,7 @@ func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (
 		named = chart.Reduction{Keep: req.By, Others: chart.DropOthers}.Apply(nil, named)
 	}
 	spec := fold.Spec{Windows: req.Windows, Reducers: fold.ReducersOf(first.Functions), By: req.By, Apart: !req.Grouped || req.Each != 0, Holding: req.Holding, Bins: req.Bins}
-	spec.Untimed = true
+	spec.Untimed, spec.Each = true, req.Each != 0
 	return serveFold(ctx, gw, &req.Scope, spec, func(ctx context.Context, f *folding) (*chart.Aggregates, error) {
 		if f.windowBytes = first.WindowBytes(); req.Each != 0 {
 			f.windowBytes += fold.AcrossBytes

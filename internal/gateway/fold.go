@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -31,18 +30,22 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 		if err != nil {
 			return nil, err
 		}
-		return &fold.Answer{Release: f.handOver(), Snapshot: f.q.token(), Rows: rows, Strings: book, Cost: f.q.spent()}, nil
+		return &fold.Answer{Release: f.handOver(), Snapshot: f.q.token(), Rows: rows, Strings: book, Cost: f.q.spent(), Metadata: f.q.metadata}, nil
 	})
 }
 
-func foldOnce[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {
+func serveFold[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {
 	return serve(ctx, gw, scope, func(ctx context.Context, q *query) (*Answer, error) {
+		spec.Uncut = !q.topo.Has(cluster.Version7)
 		plan, err := fold.NewPlan(&spec)
 		switch {
 		case err != nil:
 			return nil, cluster.Errorf(cluster.BadRequest, "functions: %v", err)
 		case scope.Empty():
 			return nil, cluster.Errorf(cluster.BadRequest, "series: name at least one")
+		}
+		if err := checkLinesCanBeCut(plan); err != nil {
+			return nil, err
 		}
 		if q.class = foldClass; plan.Apart && plan.Stored() {
 			q.class = aggregateClass
@@ -63,7 +66,11 @@ func (f *folding) run(ctx context.Context) error {
 	if err := q.admit(ctx); err != nil {
 		return err
 	}
-	err := f.quote(ctx)
+	listed, err := f.checkStored(ctx)
+	if err != nil || f.plan.FindsCuts() && f.plan.Uncut { // nothing cuts a line yet
+		return err
+	}
+	err = f.quote(ctx)
 	if f.keepSealed && cluster.Is(err, cluster.OverBudget) && cluster.AsError(err).NeededBytes > 0 { // a seal must not get a token refused
 		f.keepSealed, f.homes, q.sealsUnfit = false, nil, true
 		err = f.quote(ctx)
@@ -79,7 +86,7 @@ func (f *folding) run(ctx context.Context) error {
 		err = f.pass(ctx)
 	}
 	if err == nil {
-		err = f.passAgain(ctx, &f.cost)
+		err = f.checkScanned(ctx, listed)
 	}
 	if err == nil && f.plan.Binned() && f.collector.TooManyBins() {
 		return wire.TooManyValues(fold.OpenBytes)
@@ -101,23 +108,4 @@ func (f *folding) handOver() func() {
 // encodedPoints returns how many points of a chart take as long to send as the answer.
 func (f *folding) encodedPoints() int {
 	return int(f.price.Windows)*len(f.plan.Reducers) + 16*int(f.price.Groups)
-}
-
-// passAgain is for series that may take turns. Only the first pass tells what their pauses cost.
-func (f *folding) passAgain(ctx context.Context, cost *admission.Cost) error {
-	pauses, moreEnds := f.collector.Suspects()
-	if len(pauses) == 0 {
-		return nil
-	}
-	if cost.Bytes += moreEnds*fold.PauseBytes + f.series*fold.SuspectBytes; cost.Bytes > chart.BudgetBytes {
-		return wire.OverBudget(cost.Bytes, "%d series may take turns, and their %d pauses need %.1f MiB; about %s of the range would fit, or groups of one series",
-			len(pauses), moreEnds, float64(cost.Bytes)/(1<<20), share(chart.BudgetBytes, cost.Bytes))
-	}
-	if err := f.q.reserve(ctx, *cost, func() {}); err != nil {
-		return err
-	}
-	if f.tellPauses(pauses); f.scan != nil {
-		f.scan.pauses = pauses
-	}
-	return f.pass(ctx)
 }

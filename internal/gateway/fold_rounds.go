@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/admission"
@@ -177,7 +176,6 @@ func (f *folding) dropResults() {
 
 // pass gives the collector all sheets and ends.
 func (f *folding) pass(ctx context.Context) error {
-	f.received = 0
 	if err := f.askHomes(ctx); err != nil {
 		return err
 	}
@@ -190,18 +188,6 @@ func (f *folding) pass(ctx context.Context) error {
 		return alsoNaming(err, f.q.wholeScope)
 	}
 	return f.scanPass(ctx)
-}
-
-// tellPauses prepares a second pass.
-func (f *folding) tellPauses(pauses map[uint64]fold.Pause) {
-	byHome := map[cluster.GroupID][]wire.Pause{}
-	for _, number := range slices.Sorted(maps.Keys(pauses)) {
-		group := cluster.GroupID(number >> 32)
-		byHome[group] = append(byHome[group], wire.Pause{ID: uint32(number), Steps: wire.PauseSteps(pauses[number])})
-	}
-	for _, h := range f.homes {
-		h.ask.Again, h.ask.Pauses = true, byHome[h.ask.Group]
-	}
 }
 
 func (f *folding) askHomes(ctx context.Context) error {
@@ -269,11 +255,7 @@ func (f *folding) collect(h *foldHome, folded *wire.Folded) error {
 	}
 	for i := range folded.Ends {
 		e := &folded.Ends[i]
-		f.addEnds(h.groups[e.Group], h.number(e.ID), e)
-	}
-	for _, m := range folded.Members {
-		f.collector.AddDevice(h.number(m.ID), m.Device)
-		f.received += int64(len(m.Device))
+		f.addEnds(h.groups[e.Group], h.number(e.ID), f.plan.Holds[h.names[e.Group].Name], e)
 	}
 	return f.checkAllowance()
 }
@@ -283,9 +265,9 @@ func (f *folding) addSheet(group fold.Group, sheet []byte) {
 	f.received += int64(len(sheet))
 }
 
-func (f *folding) addEnds(group fold.Group, number uint64, e *wire.StretchEnds) {
-	f.collector.AddEnds(group, number, e.Fold())
-	f.received += fold.EndsBytes + int64(len(e.Steps))
+func (f *folding) addEnds(group fold.Group, number uint64, hold int64, e *wire.StretchEnds) {
+	f.collector.AddEnds(group, number, hold, e.Fold())
+	f.received += fold.EndsBytes
 }
 
 func (f *folding) checkAllowance() error {

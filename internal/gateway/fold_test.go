@@ -18,10 +18,9 @@ import (
 	"github.com/shardline/shardline/internal/storage/sides"
 )
 
-// fold asks for a fold of bare names, and holds it or its refusal to that of their whole series in one place.
-// If their total is rightly refused, it compares the values of each series, and their total as separate devices.
+// fold asks for a fold of bare names, and holds it to that of their series in one place.
 func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
-	var refused bool
+	n.w.topo.Metadata = &cluster.Metadata{DeviceLabels: []string{"id"}}
 	n.do(func() {
 		var all []fold.Series
 		for _, s := range n.w.stored {
@@ -29,12 +28,9 @@ func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 				all = append(all, fold.Series{Series: s.view.Series, T: s.t, V: s.v})
 			}
 		}
+		req.Spec = awkward.WithinBudget(req.Spec, all, req.Start, req.End)
 		var got *fold.Answer
-		if got, err = n.gateway.Fold(context.Background(), req); cluster.Is(err, cluster.BadRequest) {
-			_, want := awkward.FoldRange(req.Spec, all, req.Start, req.End)
-			refused = want != nil && want.Error() == err.Error() && awkward.MayRefuse(req.Spec, all, req.Start, req.End)
-		}
-		if got == nil {
+		if got, err = n.gateway.Fold(context.Background(), req); err != nil {
 			return
 		}
 		defer got.Release()
@@ -43,14 +39,6 @@ func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 		}
 		cost = got.Cost
 	})
-	if refused && !req.Separate {
-		apart, separate := *req, *req
-		apart.Apart, apart.By, separate.Separate = true, nil, true
-		if _, err := n.fold(&apart); err != nil {
-			return cost, err
-		}
-		return n.fold(&separate)
-	}
 	return cost, err
 }
 
@@ -86,7 +74,7 @@ func TestFoldsHaveTheSameBitsOnAnyClusterWhileNodesFail(t *testing.T) {
 				w.erase(s)
 			}
 		}
-		for range 2 { // these report side by side, so their totals are never refused
+		for range 2 {
 			w.add("c", slices.Clone(times), slices.Clone(values), func(i int) int { return i%3 - 1 }, func(int) []cluster.NodeID { return w.someNodes() })
 		}
 		err := w.Run(func() {

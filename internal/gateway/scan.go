@@ -194,8 +194,15 @@ func (q *query) listDevices(ctx context.Context, text string) ([]series.Series, 
 }
 
 // listAside returns the first series that some selectors match, at any time.
-func (q *query) listAside(ctx context.Context, selectors []string, kinds series.Kinds, reduce chart.Reduction, limit int) (names []series.Series, err error) {
-	err = q.about(selectors, nil, math.MinInt64, math.MaxInt64, func(sub *query) (err error) {
+func (q *query) listAside(ctx context.Context, selectors []string, kinds series.Kinds, reduce chart.Reduction, limit int) ([]series.Series, error) {
+	return q.listBetween(ctx, selectors, math.MinInt64, math.MaxInt64, kinds, reduce, limit)
+}
+
+// listBetween is listAside for the series that have a point in [first, last].
+func (q *query) listBetween(ctx context.Context, selectors []string, first, last int64, kinds series.Kinds, reduce chart.Reduction,
+	limit int,
+) (names []series.Series, err error) {
+	err = q.about(selectors, nil, first, last, func(sub *query) (err error) {
 		sub.scope.Kinds, sub.scope.Reduce = kinds, reduce
 		l := sub.newLister(series.Series{}, limit)
 		for err == nil && l.lacksNames() {

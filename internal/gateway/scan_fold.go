@@ -21,7 +21,7 @@ type scanFold struct {
 	names   []series.Series // of each line's group
 	groups  []fold.Group    // the same
 	lone    []bool          // of each line
-	pauses  map[uint64]fold.Pause
+	gave    []bool          // whether it has a point in the range, or holds a value there
 	carried map[*scan.Line]derive.Carry
 }
 
@@ -39,6 +39,8 @@ func (q *query) planScanFold(ctx context.Context, plan *fold.Plan) (*scanFold, e
 			it.AddBeside(plan.Bins.Of, plan.Hold)
 		} else if plan.Previous {
 			it.Holds, it.Hold, last = true, plan.Hold, q.spec.End-1
+		} else if plan.CutsLines() {
+			it.Cuts, it.Hold = true, plan.Hold
 		}
 	}
 	s, err := q.planScan(ctx, items, last)
@@ -46,7 +48,7 @@ func (q *query) planScanFold(ctx context.Context, plan *fold.Plan) (*scanFold, e
 		return nil, err
 	}
 	q.resolved = s.groups
-	f, groupOf := &scanFold{scanning: s, plan: plan, lone: make([]bool, len(s.lines))}, plan.Grouper()
+	f, groupOf := &scanFold{scanning: s, plan: plan, lone: make([]bool, len(s.lines)), gave: make([]bool, len(s.lines))}, plan.Grouper()
 	for _, l := range s.lines {
 		f.names = append(f.names, groupOf(l.Series))
 	}
@@ -87,6 +89,14 @@ func (s *scanFold) quote() *wire.Quote {
 	return quote
 }
 
+// lineHold returns the hold that limits a line in the plan's total, or zero if none does.
+func (s *scanFold) lineHold(l *scanLine) int64 {
+	if s.plan.Previous || s.plan.CutsLines() {
+		return l.Item.LineHold()
+	}
+	return 0
+}
+
 func (s *scanFold) noteLone(all *quotes) {
 	for i, name := range s.names {
 		s.lone[i] = all.groups[wire.GroupHash(name)].series == 1
@@ -98,16 +108,13 @@ func (f *folding) scanPass(ctx context.Context) (err error) {
 	s := f.scan
 	var steps []scanStep
 	var owners []int
-	for _, name := range s.names[len(s.groups):] {
+	for _, name := range s.names {
 		s.groups = append(s.groups, f.collector.Group(name))
 	}
 	for i, l := range s.lines {
-		if s.pauses != nil {
-			f.collector.AddDevice(scannedSeries+uint64(i), l.Series.Device)
-		}
 		for _, span := range l.spans {
 			_, work := s.size(span)
-			task := wire.ScanTask{Work: span.Work() + work, Lone: s.lone[i], Pause: wire.PauseSteps(s.pauses[scannedSeries+uint64(i)])}
+			task := wire.ScanTask{Work: span.Work() + work, Lone: s.lone[i]}
 			steps, owners = append(steps, scanStep{span, task}), append(owners, i)
 		}
 	}
@@ -124,9 +131,10 @@ func (f *folding) scanPass(ctx context.Context) (err error) {
 		traces[k] = result.Trace()
 		for _, sheet := range result.Sheets {
 			f.addSheet(s.groups[owners[k]], sheet.Data)
+			s.gave[owners[k]] = true
 		}
 		for i := range result.Ends {
-			f.addEnds(s.groups[owners[k]], scannedSeries+uint64(owners[k]), &result.Ends[i])
+			f.addEnds(s.groups[owners[k]], scannedSeries+uint64(owners[k]), s.lineHold(s.lines[owners[k]]), &result.Ends[i])
 		}
 		return f.checkAllowance()
 	})
@@ -148,7 +156,10 @@ func (f *folding) addCarried(traces []derive.Trace) {
 			folder.Held(held.First, held.Last, held.V)
 		}
 		folder.End()
-		f.addSheet(f.scan.groups[i], folder.Sheet())
+		if sheet := folder.Sheet(); len(sheet) > 0 {
+			f.addSheet(f.scan.groups[i], sheet)
+			f.scan.gave[i] = true
+		}
 		traces = traces[len(l.spans):]
 	}
 }

@@ -214,7 +214,8 @@ func TestAValueHoldsOnWhereNewInputsGiveNoResult(t *testing.T) {
 }
 
 // whereHeld returns the points of the field a in a scope's range at which b holds less than k, or whose device has the id 1.
-func (w *world) whereHeld(scope *chart.Scope, k float64) (kept []fold.Series) {
+// The others are NaN if they cut lines.
+func (w *world) whereHeld(scope *chart.Scope, k float64, cuts bool) (kept []fold.Series) {
 	held := map[series.Device]reference.Signal{}
 	for _, s := range w.stored {
 		if s.view.Series.Name == "b" {
@@ -227,6 +228,8 @@ func (w *world) whereHeld(scope *chart.Scope, k float64) (kept []fold.Series) {
 		for i := 0; i < len(t) && out.Name == "a"; i++ {
 			if b, holds := held[out.Device].At(t[i], 0); holds && b < k || series.Value(out.Device, "id") == "1" {
 				out.T, out.V = append(out.T, t[i]), append(out.V, v[i])
+			} else if cuts {
+				out.T, out.V = append(out.T, t[i]), append(out.V, math.NaN())
 			}
 		}
 		kept = append(kept, out)
@@ -245,8 +248,10 @@ func TestEveryFoldTakesAConditionOnAHeldValue(t *testing.T) {
 		req := &fold.Request{Scope: chart.Scope{Selectors: []string{"a", "b"}, Start: q.Start, End: q.End}}
 		req.Spec = awkward.Fold(w.rng, chart.Windows{Every: q.Every}, []string{"id"}, []string{"a"}, 0)
 		req.Fields, req.Where, req.Operands = []string{"a"}, nil, nil
+		w.topo.SetMetadata(nil, []string{"id"})
+		req.Spec = awkward.WithinBudget(req.Spec, w.whereHeld(&req.Scope, q.K, true), req.Start, req.End)
 		plan, _ := fold.NewPlan(&req.Spec)
-		want, refusal := fold.Local(plan, w.whereHeld(&req.Scope, q.K))
+		want, refusal := fold.Local(plan, w.whereHeld(&req.Scope, q.K, plan.CutsLines()))
 		req.Operands = []fold.Operand{{Field: "b", Previous: true}, {Selector: `{id="1"}`}}
 		req.Where = formula.Formula{{Op: formula.Input}, {Op: formula.Number, Number: q.K}, {Op: "<"}, {Op: formula.Input, Number: 1}, {Op: "OR"}}
 		return sim.Result{Err: w.Run(func() {

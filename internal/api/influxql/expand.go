@@ -3,6 +3,7 @@ package influxql
 import (
 	"context"
 	"math"
+	"slices"
 
 	ql "github.com/influxdata/influxql"
 
@@ -52,6 +53,13 @@ func (sel selection) lookingBack(st *ql.SelectStatement, every int64) selection 
 	return sel
 }
 
+func groupsByAll(st *ql.SelectStatement) bool {
+	return slices.ContainsFunc(st.Dimensions, func(d *ql.Dimension) bool {
+		_, isWildcard := d.Expr.(*ql.Wildcard)
+		return isWildcard
+	})
+}
+
 // expand returns the statement with its wildcards and patterns spelt out, and each name typed as a field or a tag.
 // As in InfluxDB, the tags do not depend on WHERE, and the fields are those of the weeks that the range touches.
 func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel selection) (*ql.SelectStatement, error) {
@@ -61,9 +69,18 @@ func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel select
 	if sel.from != nil {
 		known = sel.from.schema()
 	} else if st.HasWildcard() || isRaw(st) && len(st.Fields) > 1 {
-		found, err := s.List(ctx, plan.Selection{Labels: sel.Sources, Start: math.MinInt64, End: math.MaxInt64}, chart.Reduction{Others: chart.BlankOthers})
+		reduce := chart.Reduction{Others: chart.BlankOthers}
+		if groupsByAll(st) {
+			reduce.Keep = plan.SourceLabels
+		}
+		found, err := s.List(ctx, plan.Selection{Labels: sel.Sources, Start: math.MinInt64, End: math.MaxInt64}, reduce)
 		if err != nil {
 			return nil, err
+		}
+		if groupsByAll(st) {
+			for _, label := range plan.UnfixedLabels(found) {
+				st.Dimensions = append(st.Dimensions, &ql.Dimension{Expr: &ql.VarRef{Val: label}})
+			}
 		}
 		for _, one := range found {
 			for key := range plan.Tags(one.Device) {

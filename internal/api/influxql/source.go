@@ -41,6 +41,20 @@ func (s *session) sourceFilter(c clauses) (plan.Filter, error) {
 	return all, nil
 }
 
+// databasesOf selects all series of the databases that a SELECT reads, as SHOW TAG KEYS does.
+func (s *session) databasesOf(from ql.Sources) (all plan.Filter, _ error) {
+	for _, source := range from {
+		if m, ok := source.(*ql.Measurement); ok {
+			within, err := databaseFilter(cmp.Or(m.Database, s.database), policyChoice{all: true})
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, within...)
+		}
+	}
+	return all, nil
+}
+
 func onlyUnnamed(from ql.Sources) bool {
 	return len(from) > 0 && !slices.ContainsFunc(from, func(source ql.Source) bool {
 		m, ok := source.(*ql.Measurement)

@@ -1,11 +1,9 @@
 package influxql
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -28,7 +26,7 @@ func TestRetentionPolicies(t *testing.T) {
 		{"db=d&rp=week", "SELECT v FROM m", weekly},
 		{"db=d&rp=week", "SELECT v FROM autogen.m", plain},
 		{"db=e", "SELECT v FROM d.week./m/", weekly},
-		{"db=d/week", "SELECT v FROM m", "mmap[k:stored] [[1 0]] " + weekly},
+		{"db=d/week", "SELECT v FROM m", "mmap[_db:d _rp:week k:weekly] [[1 0]] mmap[_db:d/week _rp: k:stored] [[1 0]]"},
 		{"db=d", "SELECT v FROM year.m", ""},
 		{"db=d", "SHOW RETENTION POLICIES", "[[autogen true] [week false]]"},
 		{"db=d", "SHOW TAG KEYS", "m [[k]]"},
@@ -60,14 +58,18 @@ func TestALabelMayNameTheDefaultPolicy(t *testing.T) {
 }
 
 func TestGroupingByAllTagsPartsADeviceWithAndWithoutThatLabel(t *testing.T) {
-	store := newFakeStore()
-	store.series = nil
-	for _, policy := range []string{"", "autogen"} {
-		store.series = append(store.series, series.Series{Name: "v", Device: series.NewDevice(map[string]string{"_db": "d", "_measurement": "m", "_rp": policy})})
+	for label, name := range map[string]string{"_rp": "autogen", "_db": "_none", "_measurement": "_none"} {
+		store := newFakeStore()
+		store.series = []series.Series{{Name: "v"}, {Name: "v", Device: series.NewDevice(map[string]string{label: name})}}
+		for _, column := range []string{"lttb(v, 5)", "count(v)", "integral(v)", "v", "*"} {
+			for _, all := range [][]series.Series{store.series, store.series[:1]} {
+				one := *store
+				one.series = all
+				_, body := ask(&one, "db=_none&epoch=s", "SELECT "+column+" FROM _none WHERE time >= 0 AND time < 100s GROUP BY *")
+				if strings.Count(body, `"columns"`) != len(all) || strings.Count(body, label) != 2*(len(all)-1) {
+					t.Errorf("%s of %v gave %s", column, all, body)
+				}
+			}
+		}
 	}
-	var broken error
-	if _, body := ask(store, "db=d&epoch=s", "SELECT lttb(v, 5) FROM m WHERE time >= 0 AND time < 100s GROUP BY *"); strings.Contains(body, `"error"`) {
-		broken = errors.New(body)
-	}
-	knownbug.Expect(t, "autogen_twins_share_a_group", broken, `.*_rp.* or GROUP BY \*.*`)
 }

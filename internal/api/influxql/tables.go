@@ -79,7 +79,7 @@ func parseGrouping(dimensions ql.Dimensions) (plan.Grouping, error) {
 			}
 			g.Keys = append(g.Keys, e.Val)
 		case *ql.Wildcard:
-			g.Patterns = append(g.Patterns, anyKey)
+			g.Patterns, g.All = append(g.Patterns, anyKey), true
 		case *ql.RegexLiteral:
 			g.Patterns = append(g.Patterns, e.Val)
 		default:

@@ -140,8 +140,28 @@ func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel se
 	if !someSeries {
 		return nil
 	}
-	return refuse("WHERE compares %q with text, but the measurement has no such tag, and no such text: string fields are not stored "+
-		"with strings=skip or refuse. %s a tag that is absent write %[1]q::tag", texts[0].name, advice)
+	texts, err := s.withoutTagsElsewhere(ctx, st.Sources, texts)
+	if err != nil || len(texts) == 0 {
+		return err
+	}
+	return refuse("WHERE compares %q with text, but the database has no such tag, and the measurement no such text: string fields are not "+
+		"stored with strings=skip or refuse. %s a tag that is absent write %[1]q::tag", texts[0].name, advice)
+}
+
+// withoutTagsElsewhere drops the names that are tags of other measurements in the database. Grafana adds an ad hoc filter on
+// any of those to the statements of all panels.
+func (s *session) withoutTagsElsewhere(ctx context.Context, from ql.Sources, texts []textName) ([]textName, error) {
+	databases, err := s.databasesOf(from)
+	var left []textName
+	for i := 0; i < len(texts) && err == nil; i++ {
+		var found []series.Series
+		tagged := plan.Selection{Labels: databases.And(plan.Match(texts[i].name, "!=", "")), Start: math.MinInt64, End: math.MaxInt64}
+		found, err = s.List(ctx, tagged, plan.OnlyLabels(series.MeasurementLabel))
+		if len(found) == 0 {
+			left = append(left, texts[i])
+		}
+	}
+	return left, err
 }
 
 // isTag asks that some measurement has the tag. If the condition holds without it, each measurement that gave rows must.

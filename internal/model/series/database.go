@@ -10,6 +10,9 @@ import (
 // DefaultPolicy is the retention policy that series without PolicyLabel belong to.
 const DefaultPolicy = "autogen"
 
+// Unnamed is InfluxQL's database for series without DatabaseLabel, and its measurement for those without MeasurementLabel.
+const Unnamed = "_none"
+
 // Database is where an Influx client puts or seeks its series, as the values of DatabaseLabel and PolicyLabel.
 // An empty value is no label.
 type Database struct{ Name, Policy string }

@@ -230,7 +230,7 @@ func (a *aggregation) ask(ctx context.Context, q *question) error {
 	if err != nil {
 		return err
 	}
-	if err := refuseTwoUnnamed(rows); err != nil {
+	if err := refuseTwoUnnamed(rows); err != nil && !slices.Contains(a.Keys, series.MeasurementLabel) {
 		return err
 	}
 	for _, row := range rows {

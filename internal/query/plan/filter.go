@@ -12,7 +12,7 @@ import (
 
 const (
 	// Unnamed is the database of series without _db, and the measurement of series without _measurement.
-	Unnamed = "_none"
+	Unnamed = series.Unnamed
 	// maxAlternatives bounds the selectors that FROM and WHERE expand to.
 	maxAlternatives = 256
 )
@@ -62,7 +62,7 @@ func NameOf(s series.Series, label string) string {
 func Tags(d series.Device) func(yield func(key, value string) bool) {
 	return func(yield func(key, value string) bool) {
 		for key, value := range series.Labels(d) {
-			if key != series.DatabaseLabel && key != series.PolicyLabel && key != series.MeasurementLabel && !yield(key, value) {
+			if !slices.Contains(SourceLabels, key) && !yield(key, value) {
 				return
 			}
 		}

@@ -14,6 +14,7 @@ import (
 type Grouping struct {
 	Keys     []string
 	Patterns []*regexp.Regexp
+	All      bool // it has *, and so takes the UnfixedLabels too
 }
 
 // grouped is one chart and the group that it falls in.
@@ -61,14 +62,41 @@ func (g Grouping) expand(charts []grouped) []string {
 	for _, key := range g.Keys {
 		keys[key] = true
 	}
+	var all []series.Series
 	for _, c := range charts {
+		all = append(all, c.Series)
 		for key := range Tags(c.Series.Device) {
 			if !keys[key] && slices.ContainsFunc(g.Patterns, func(re *regexp.Regexp) bool { return re.MatchString(key) }) {
 				keys[key] = true
 			}
 		}
 	}
+	if g.All {
+		for _, label := range UnfixedLabels(all) {
+			keys[label] = true
+		}
+	}
 	return slices.Sorted(maps.Keys(keys))
+}
+
+// SourceLabels is those that FROM chooses by. They are no tags.
+var SourceLabels = []string{series.DatabaseLabel, series.MeasurementLabel, series.PolicyLabel}
+
+// UnfixedLabels returns the SourceLabels in which some series of one measurement differ. FROM may have several databases, and
+// the names autogen and _none each stand for series with that label and for those with none.
+func UnfixedLabels(all []series.Series) (labels []string) {
+	for _, label := range SourceLabels {
+		values := map[string]string{} // by measurement
+		for _, s := range all {
+			measurement, value := NameOf(s, series.MeasurementLabel), series.Value(s.Device, label)
+			if other, seen := values[measurement]; seen && other != value {
+				labels = append(labels, label)
+				break
+			}
+			values[measurement] = value
+		}
+	}
+	return labels
 }
 
 func differingLabel(a, b series.Device) string {

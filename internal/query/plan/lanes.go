@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
@@ -16,19 +14,9 @@ import (
 // laneLabel tells apart the devices of a subquery's raw table, and otherwise the rows that share a time.
 const laneLabel = "__lane__"
 
-var laneWords = regexp.MustCompile(`( and ` + laneLabel + `\b|` + laneLabel + `(="\d+",?| and )?)`)
-
-// withoutLanes has the refusal of a fold name only the statement's own tags.
-func withoutLanes(err error) error {
-	if !cluster.Is(err, cluster.BadRequest) {
-		return err
-	}
-	return cluster.Errorf(cluster.BadRequest, "%s", laneWords.ReplaceAllString(cluster.AsError(err).Message, ""))
-}
-
 // series returns a table's values that are not null, and a series named mark, unless that is empty, which has every row.
-// It reports whether rows had to be parted that are of no one device.
-func (tb *Table) series(descending bool, mark string) (all []fold.Series, tangled bool) {
+// It adds each one's origin to a map, and reports whether rows had to be parted that are of no one device.
+func (tb *Table) series(descending bool, mark string, origins map[series.Device]series.Device) (all []fold.Series, tangled bool) {
 	type lane struct {
 		text   string
 		number int
@@ -61,7 +49,8 @@ func (tb *Table) series(descending bool, mark string) (all []fold.Series, tangle
 		at, known := first[l]
 		if !known {
 			at, first[l] = len(all), len(all)
-			device := tb.device(row, l.number)
+			device, origin := tb.device(row, l.number)
+			origins[device] = origin
 			for _, name := range names {
 				all = append(all, fold.Series{Series: series.Series{Name: name, Device: device}})
 			}
@@ -89,19 +78,18 @@ func (tb *Table) text(row int) string {
 	return text.String()
 }
 
-func (tb *Table) device(row, lane int) series.Device {
+// device returns that of a lane, and its origin: the stored device of raw rows, and otherwise the labels that the rows show.
+func (tb *Table) device(row, lane int) (device, origin series.Device) {
 	labels := maps.Clone(tb.Tags)
-	labels[series.MeasurementLabel], labels[laneLabel] = tb.Name, fmt.Sprintf("%08d", lane) // so that lanes sort in order
-	if tb.origins != nil {                                                                  // the statement cannot see these, but a fold needs them to find series that take turns
-		for name, value := range Tags(tb.origins[lane]) {
-			labels[laneLabel+name] = value
-		}
-	}
+	labels[series.MeasurementLabel] = tb.Name
 	for i, c := range tb.Cells {
 		if c.Text != nil {
 			labels[tb.Columns[1+i]] = c.Text[row]
 		}
 	}
-	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
-	return series.NewDevice(labels)
+	if origin = series.NewDevice(labels); tb.origins != nil {
+		origin = tb.origins[lane]
+	}
+	labels[laneLabel] = fmt.Sprintf("%08d%s", lane, tb.Tags[series.MeasurementLabel]) // so that lanes sort in order
+	return series.NewDevice(labels), origin
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -28,7 +29,8 @@ type reader struct {
 	snapshot string
 	release  func() // of the latest answer
 	outage   outage
-	strings  spell.Book // of all its answers
+	metadata *cluster.Metadata // at the snapshot, once a fold has been answered
+	strings  spell.Book        // of all its answers
 }
 
 func (r *reader) giveBack() {
@@ -72,6 +74,7 @@ func (r *reader) fold(ctx context.Context, req *fold.Request) ([]fold.Row, error
 		return nil, r.outage.absorb(err, &req.Scope)
 	}
 	r.snapshot, r.release = answer.Snapshot, answer.Release
+	r.metadata = answer.Metadata
 	answer.Recode(req.Reducers, &r.strings)
 	return answer.Rows, manifest.CheckWanted(r.strings.Bytes())
 }
@@ -116,9 +119,6 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 		return nil, sel.Over.adviseOrder(err, names[0])
 	}
 	found = slices.DeleteFunc(found, func(one fold.Series) bool { return !slices.Contains(all, one.Name) })
-	if sel.Over.tangled && slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool { return r.Op == fold.Integral }) {
-		return nil, refuse("integral() goes along one line, and the subquery has several rows at one time: add GROUP BY * to the subquery")
-	}
 	folding, err := fold.NewPlan(&spec)
 	if err != nil {
 		return nil, refuse("%v", err)
@@ -126,12 +126,16 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 	if folding.Carries() {
 		return nil, refuse("previous() takes a stored field, as does a comparison with text: move the condition into the subquery")
 	}
-	for _, one := range found {
-		_, work := folding.Stretch(one.T[0], one.T[len(one.T)-1], int64(len(one.T)))
-		if err := s.spendWork(int(work), fold.WorkNanos); err != nil {
+	if folding.DrawsLines() {
+		if found, err = sel.Over.linesOf(ctx, folding, found, sel.Start, sel.End); err != nil {
 			return nil, err
 		}
 	}
-	rows, err := fold.Local(folding, found)
-	return rows, withoutLanes(err)
+	for _, one := range found {
+		size, work := folding.Stretch(one.T[0], one.T[len(one.T)-1], int64(len(one.T)))
+		if err := s.spendWork(int(work+folding.BridgeWork(folding.Sheet(size), 1)), fold.WorkNanos); err != nil {
+			return nil, err
+		}
+	}
+	return fold.Local(folding, found)
 }

@@ -12,9 +12,10 @@ import (
 
 // Subquery is a statement whose tables are another's series. Each column is a field, and their tags and columns of text are labels.
 type Subquery struct {
-	inner *Statement
-	Mark  string                     // if not empty, a field that every row has
-	found map[[2]int64][]fold.Series // by the outer range
+	inner   *Statement
+	Mark    string                          // if not empty, a field that every row has
+	found   map[[2]int64][]fold.Series      // by the outer range
+	origins map[series.Device]series.Device // see Table.device
 	// tangled says that some rows share a time, and are of no one device.
 	tangled bool
 }
@@ -31,7 +32,7 @@ func (sub *Subquery) choose(ctx context.Context, texts []string, start, end int6
 			return nil, err
 		}
 		for i := range tables {
-			found, tangled := tables[i].series(q.Descending, sub.Mark)
+			found, tangled := tables[i].series(q.Descending, sub.Mark, sub.origins)
 			all, sub.tangled = append(all, found...), sub.tangled || tangled
 		}
 		sub.found[[2]int64{start, end}] = all
@@ -56,7 +57,7 @@ func (sub *Subquery) list(ctx context.Context, scope *chart.Scope, reduce chart.
 // NewSubquery returns that of a statement.
 func (s *Session) NewSubquery(inner *Statement) *Subquery {
 	inner.session = s
-	return &Subquery{inner: inner, found: map[[2]int64][]fold.Series{}}
+	return &Subquery{inner: inner, found: map[[2]int64][]fold.Series{}, origins: map[series.Device]series.Device{}}
 }
 
 // Numbers says of each column whether it has numbers, and not text.

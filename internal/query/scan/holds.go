@@ -29,7 +29,7 @@ func (it *Item) Limit(with map[string]series.Series, fields *cluster.Metadata, e
 
 // endsMatter reports whether an answer depends on where an input's values end. A string that is tested may end at its own time.
 func (it *Item) endsMatter(input int) bool {
-	return it.NeedsCarry(input) || it.origins[input].text != nil
+	return it.NeedsCarry(input) || it.Cuts && it.Expr.Names(input) || it.origins[input].text != nil
 }
 
 // holdOf returns the longest that the values of a stored series hold, or zero for no limit.

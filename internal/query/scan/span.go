@@ -87,7 +87,7 @@ func (all Sources) Cut(l *Line, first, last int64) (spans []*Span) {
 	}
 	return slices.DeleteFunc(spans, func(s *Span) bool {
 		_, given := s.Size()
-		return given == 0 && !l.Item.Holds
+		return given == 0 && !l.Item.Holds && (!l.Item.Cuts || len(s.enders) == 0)
 	})
 }
 

@@ -1,9 +1,12 @@
 package wire
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -13,7 +16,7 @@ import (
 )
 
 //go:generate go tool msgp -file fold.go -o fold_gen.go -io=false -tests=false -unexported
-//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Member Pause PauseSteps Quote FoldPrice QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
+//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk FoldHold Quote FoldPrice QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
 //msgp:replace cluster.GroupID with:uint32
 
 // FoldMethod takes a FoldRequest. A fold has three rounds. The home replicas each give a Quote.
@@ -50,6 +53,15 @@ type FoldSpec struct {
 	Untimed         bool
 	ExactIncrease   bool // both are always set, for release 0.6.1
 	DecimalEdges    bool
+	ByLabels        bool // always set; a gateway of release 0.6.1 tells devices apart by their points
+	CutsLines       bool
+	Holds           []FoldHold // only a home replica needs them
+}
+
+// FoldHold is one of a fold.Spec's Holds.
+type FoldHold struct {
+	Name string
+	Hold int64
 }
 
 type foldTerm struct {
@@ -65,21 +77,9 @@ type FoldAsk struct {
 	Index, Layout uint64
 	Exact         []series.Series
 	Lone          []uint64 // the sorted hashes of its groups that have one series in the whole cluster
-	Again         bool     // this is a second pass: see fold.Collector.Suspects
-	Pauses        []Pause  // by ID
-	Generation    uint64   // of the snapshot
-}
-
-// Pause is the step at which the stretches of a series are cut.
-type Pause struct {
-	ID    uint32
-	Steps PauseSteps
-}
-
-// PauseSteps is a fold.Pause.
-type PauseSteps struct {
-	Nanos, Early uint64
-	Until        int64
+	UnusedFlag    bool     // both keep places that release 0.6.1 reads
+	Unused        []msgp.Raw
+	Generation    uint64 // of the snapshot
 }
 
 // Quote is what folding a home group's series will take.
@@ -124,7 +124,7 @@ type Folded struct {
 	Ends    []StretchEnds
 	Groups  []series.Series // see SameDevice
 	Batches []Batch
-	Members []Member // with FoldAsk.Again
+	Unused  []msgp.Raw // keeps a place that release 0.6.1 reads
 }
 
 // SameDevice stands for that of the series before. No device is spelt so.
@@ -132,12 +132,6 @@ const SameDevice = "="
 
 // MaxAggregateSeries is the most that a fold may have in one home group.
 const MaxAggregateSeries = chart.BudgetBytes / 128
-
-// Member is a series that is folded.
-type Member struct {
-	ID     uint32
-	Device string
-}
 
 // Sheet is one of package fold.
 type Sheet struct {
@@ -150,7 +144,7 @@ type StretchEnds struct {
 	Group, ID     uint32
 	FirstT, LastT int64
 	FirstV, LastV float64
-	Steps         []byte
+	Unused        []byte // keeps a place that release 0.6.1 reads
 }
 
 // Batch is stretches of series whose files have the same holders, and that differ in little else.
@@ -163,18 +157,19 @@ type Batch struct {
 	Lone        bool
 	Work        int64
 	Patches     []byte `msg:",zerocopy"` // one after another, with each group's together
+	Hold        int64  // that limits their lines
 }
 
 // Patch is a stretch of one series. Without Parts, it is the series' run in one File.
 type Patch struct {
 	Group, ID, File uint32
-	Parts           []PatchPart // the series, and then the other fields that the condition needs
-	Pause           PauseSteps  // from FoldAsk.Pauses
+	Parts           []PatchPart // the series, and then the other fields that the condition needs, and its enders
+	Unused          []msgp.Raw  // keeps a place that release 0.6.1 reads
 }
 
 // PatchPart is the points of one series in a Patch.
 type PatchPart struct {
-	Operand int
+	Operand int // or Ender
 	ID      uint32
 	First   int64    // retention has cut what is earlier
 	Runs    []uint32 // as indexes in Batch.Files
@@ -182,6 +177,9 @@ type PatchPart struct {
 	T       []int64 // unsealed points
 	V       []float64
 }
+
+// Ender marks a PatchPart whose points cut the series' lines. It needs cluster.Version7.
+const Ender = -2
 
 // GroupHash stands for a group's name in a Quote. Groups that share one are only priced as if they were one.
 func GroupHash(group series.Series) uint64 {
@@ -193,7 +191,14 @@ func FoldSpecOf(s *fold.Spec) FoldSpec {
 	out := FoldSpec{Every: s.Every, Offset: s.Offset, Edges: s.Edges, By: s.By, Fields: s.Fields, Apart: s.Apart, Where: termsOf(s.Where)}
 	out.Previous, out.BinsOf, out.BinWidth, out.Untimed = s.Previous, s.Bins.Of, s.Bins.Width, s.Untimed
 	out.ExactIncrease, out.DecimalEdges = true, true
+	out.ByLabels, out.CutsLines = true, !s.Uncut
+	for _, name := range slices.Sorted(maps.Keys(s.Holds)) {
+		out.Holds = append(out.Holds, FoldHold{name, s.Holds[name]})
+	}
 	for _, r := range s.Reducers {
+		if r.Op == fold.Integral && s.Uncut { // release 0.6.1 cuts only a mean's lines at every edge, and the sheets are alike
+			r = fold.ReducersOf(chart.SetOf(chart.TimeWeightedMean))[0]
+		}
 		out.Reducers = append(out.Reducers, foldTerm{string(r.Op), r.Arg})
 	}
 	for _, o := range s.Operands {
@@ -206,6 +211,10 @@ func FoldSpecOf(s *fold.Spec) FoldSpec {
 func (s *FoldSpec) Plan() (*fold.Plan, error) {
 	out := &fold.Spec{Windows: chart.Windows{Every: s.Every, Offset: s.Offset, Edges: s.Edges}, By: s.By, Fields: s.Fields, Apart: s.Apart, Untimed: s.Untimed}
 	out.Where, out.Previous, out.Bins = formulaOf(s.Where), s.Previous, chart.Bins{Of: s.BinsOf, Width: s.BinWidth}
+	out.Uncut, out.Holds = !s.CutsLines, map[string]int64{}
+	for _, h := range s.Holds {
+		out.Holds[h.Name] = h.Hold
+	}
 	for _, r := range s.Reducers {
 		out.Reducers = append(out.Reducers, fold.Reducer{Op: fold.Op(r.Op), Arg: r.Number})
 	}

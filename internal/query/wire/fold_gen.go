@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
 		o, err = z.Files[za0001].MarshalMsg(o)
@@ -30,6 +30,7 @@ func (z *Batch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Lone)
 	o = msgp.AppendInt64(o, z.Work)
 	o = msgp.AppendBytes(o, z.Patches)
+	o = msgp.AppendInt64(o, z.Hold)
 	return
 }
 
@@ -135,6 +136,14 @@ func (z *Batch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Hold, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -153,7 +162,7 @@ func (z *Batch) Msgsize() (s int) {
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Patches)
+	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize + msgp.Int64Size + msgp.BytesPrefixSize + len(z.Patches) + msgp.Int64Size
 	return
 }
 
@@ -177,12 +186,12 @@ func (z *FoldAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Lone {
 		o = msgp.AppendUint64(o, z.Lone[za0002])
 	}
-	o = msgp.AppendBool(o, z.Again)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Pauses)))
-	for za0003 := range z.Pauses {
-		o, err = z.Pauses[za0003].MarshalMsg(o)
+	o = msgp.AppendBool(o, z.UnusedFlag)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unused)))
+	for za0003 := range z.Unused {
+		o, err = z.Unused[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Pauses", za0003)
+			err = msgp.WrapError(err, "Unused", za0003)
 			return
 		}
 	}
@@ -269,9 +278,9 @@ func (z *FoldAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Again, bts, err = msgp.ReadBoolBytes(bts)
+		z.UnusedFlag, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Again")
+			err = msgp.WrapError(err, "UnusedFlag")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -280,18 +289,18 @@ func (z *FoldAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pauses")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
-		if cap(z.Pauses) >= int(zb0005) {
-			z.Pauses = (z.Pauses)[:zb0005]
+		if cap(z.Unused) >= int(zb0005) {
+			z.Unused = (z.Unused)[:zb0005]
 		} else {
-			z.Pauses = make([]Pause, zb0005)
+			z.Unused = make([]msgp.Raw, zb0005)
 		}
-		for za0003 := range z.Pauses {
-			bts, err = z.Pauses[za0003].UnmarshalMsg(bts)
+		for za0003 := range z.Unused {
+			bts, err = z.Unused[za0003].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Pauses", za0003)
+				err = msgp.WrapError(err, "Unused", za0003)
 				return
 			}
 		}
@@ -325,10 +334,63 @@ func (z *FoldAsk) Msgsize() (s int) {
 		s += z.Exact[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Lone) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0003 := range z.Pauses {
-		s += z.Pauses[za0003].Msgsize()
+	for za0003 := range z.Unused {
+		s += z.Unused[za0003].Msgsize()
 	}
 	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z FoldHold) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendInt64(o, z.Hold)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FoldHold) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Hold, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FoldHold) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size
 	return
 }
 
@@ -777,8 +839,8 @@ func (z *FoldSize) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt64(o, z.Every)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Edges)))
@@ -821,6 +883,15 @@ func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Untimed)
 	o = msgp.AppendBool(o, z.ExactIncrease)
 	o = msgp.AppendBool(o, z.DecimalEdges)
+	o = msgp.AppendBool(o, z.ByLabels)
+	o = msgp.AppendBool(o, z.CutsLines)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
+	for za0007 := range z.Holds {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Holds[za0007].Name)
+		o = msgp.AppendInt64(o, z.Holds[za0007].Hold)
+	}
 	return
 }
 
@@ -1109,6 +1180,69 @@ func (z *FoldSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByLabels, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByLabels")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CutsLines, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CutsLines")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds")
+			return
+		}
+		if cap(z.Holds) >= int(zb0011) {
+			z.Holds = (z.Holds)[:zb0011]
+		} else {
+			z.Holds = make([]FoldHold, zb0011)
+		}
+		for za0007 := range z.Holds {
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", za0007)
+				return
+			}
+			for zb0012 > 0 {
+				z.Holds[za0007].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holds", za0007, "Name")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				z.Holds[za0007].Hold, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holds", za0007, "Hold")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				for ; zb0012 > 0; zb0012-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1123,7 +1257,7 @@ func (z *FoldSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FoldSpec) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Edges) * (msgp.Int64Size)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Edges) * (msgp.Int64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Reducers {
 		s += 1 + msgp.StringPrefixSize + len(z.Reducers[za0002].Op) + msgp.Float64Size
 	}
@@ -1143,7 +1277,10 @@ func (z *FoldSpec) Msgsize() (s int) {
 	for za0006 := range z.Fields {
 		s += msgp.StringPrefixSize + len(z.Fields[za0006])
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.BinsOf) + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.BinsOf) + msgp.Float64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0007 := range z.Holds {
+		s += 1 + msgp.StringPrefixSize + len(z.Holds[za0007].Name) + msgp.Int64Size
+	}
 	return
 }
 
@@ -1183,12 +1320,13 @@ func (z *Folded) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
-	for za0005 := range z.Members {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Members[za0005].ID)
-		o = msgp.AppendString(o, z.Members[za0005].Device)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unused)))
+	for za0005 := range z.Unused {
+		o, err = z.Unused[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused", za0005)
+			return
+		}
 	}
 	return
 }
@@ -1315,45 +1453,19 @@ func (z *Folded) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0007 uint32
 		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Members")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
-		if cap(z.Members) >= int(zb0007) {
-			z.Members = (z.Members)[:zb0007]
+		if cap(z.Unused) >= int(zb0007) {
+			z.Unused = (z.Unused)[:zb0007]
 		} else {
-			z.Members = make([]Member, zb0007)
+			z.Unused = make([]msgp.Raw, zb0007)
 		}
-		for za0005 := range z.Members {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		for za0005 := range z.Unused {
+			bts, err = z.Unused[za0005].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Members", za0005)
+				err = msgp.WrapError(err, "Unused", za0005)
 				return
-			}
-			for zb0008 > 0 {
-				z.Members[za0005].ID, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Members", za0005, "ID")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				z.Members[za0005].Device, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Members", za0005, "Device")
-					return
-				}
-				if zb0008--; zb0008 == 0 {
-					break
-				}
-				for ; zb0008 > 0; zb0008-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1390,62 +1502,9 @@ func (z *Folded) Msgsize() (s int) {
 		s += z.Batches[za0004].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Members {
-		s += 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Members[za0005].Device)
+	for za0005 := range z.Unused {
+		s += z.Unused[za0005].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z Member) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, z.ID)
-	o = msgp.AppendString(o, z.Device)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.ID, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Device, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Device")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Member) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Device)
 	return
 }
 
@@ -1465,11 +1524,14 @@ func (z *Patch) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Pause.Nanos)
-	o = msgp.AppendUint64(o, z.Pause.Early)
-	o = msgp.AppendInt64(o, z.Pause.Until)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unused)))
+	for za0002 := range z.Unused {
+		o, err = z.Unused[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -1530,40 +1592,19 @@ func (z *Patch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pause")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
-		for zb0003 > 0 {
-			z.Pause.Nanos, bts, err = msgp.ReadUint64Bytes(bts)
+		if cap(z.Unused) >= int(zb0003) {
+			z.Unused = (z.Unused)[:zb0003]
+		} else {
+			z.Unused = make([]msgp.Raw, zb0003)
+		}
+		for za0002 := range z.Unused {
+			bts, err = z.Unused[za0002].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Pause", "Nanos")
+				err = msgp.WrapError(err, "Unused", za0002)
 				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Pause.Early, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pause", "Early")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Pause.Until, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Pause", "Until")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1587,7 +1628,10 @@ func (z *Patch) Msgsize() (s int) {
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}
-	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Unused {
+		s += z.Unused[za0002].Msgsize()
+	}
 	return
 }
 
@@ -1738,159 +1782,6 @@ func (z *PatchPart) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PatchPart) Msgsize() (s int) {
 	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + z.Holes.Msgsize() + msgp.ArrayHeaderSize + (len(z.T) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.V) * (msgp.Float64Size))
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Pause) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, z.ID)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Steps.Nanos)
-	o = msgp.AppendUint64(o, z.Steps.Early)
-	o = msgp.AppendInt64(o, z.Steps.Until)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Pause) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.ID, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Steps")
-			return
-		}
-		for zb0002 > 0 {
-			z.Steps.Nanos, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Steps", "Nanos")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Steps.Early, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Steps", "Early")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Steps.Until, bts, err = msgp.ReadInt64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Steps", "Until")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Pause) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z PauseSteps) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Nanos)
-	o = msgp.AppendUint64(o, z.Early)
-	o = msgp.AppendInt64(o, z.Until)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *PauseSteps) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Nanos, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Nanos")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Early, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Early")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Until, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Until")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z PauseSteps) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -2257,7 +2148,7 @@ func (z *StretchEnds) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.LastT)
 	o = msgp.AppendFloat64(o, z.FirstV)
 	o = msgp.AppendFloat64(o, z.LastV)
-	o = msgp.AppendBytes(o, z.Steps)
+	o = msgp.AppendBytes(o, z.Unused)
 	return
 }
 
@@ -2318,9 +2209,9 @@ func (z *StretchEnds) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Steps, bts, err = msgp.ReadBytesBytes(bts, z.Steps)
+		z.Unused, bts, err = msgp.ReadBytesBytes(bts, z.Unused)
 		if err != nil {
-			err = msgp.WrapError(err, "Steps")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2340,7 +2231,7 @@ func (z *StretchEnds) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StretchEnds) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.BytesPrefixSize + len(z.Steps)
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.Float64Size + msgp.Float64Size + msgp.BytesPrefixSize + len(z.Unused)
 	return
 }
 

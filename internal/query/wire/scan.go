@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -90,7 +92,7 @@ type ScanTask struct {
 	Count       int64  // with LastPoint, that of a stitch.Flowing
 	LastPoint   int64
 	Lone        bool       // see fold.Folder.Begin
-	Pause       PauseSteps // see fold.Folder.CutAt
+	Unused      []msgp.Raw // keeps a place that release 0.6.1 reads
 }
 
 // ScanFeed is the points that an input has for a span, or that end its values there.

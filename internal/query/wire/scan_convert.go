@@ -76,12 +76,12 @@ func (s *Scanned) Trace() derive.Trace {
 
 // StretchEndsOf is the form in which a fold.Ends travels.
 func StretchEndsOf(group, id uint32, e fold.Ends) StretchEnds {
-	return StretchEnds{Group: group, ID: id, FirstT: e.First.T, LastT: e.Last.T, FirstV: e.First.V, LastV: e.Last.V, Steps: e.Steps}
+	return StretchEnds{Group: group, ID: id, FirstT: e.First.T, LastT: e.Last.T, FirstV: e.First.V, LastV: e.Last.V}
 }
 
 // Fold undoes StretchEndsOf.
 func (e *StretchEnds) Fold() fold.Ends {
-	return fold.Ends{First: chart.Point{T: e.FirstT, V: e.FirstV}, Last: chart.Point{T: e.LastT, V: e.LastV}, Steps: e.Steps}
+	return fold.Ends{First: chart.Point{T: e.FirstT, V: e.FirstV}, Last: chart.Point{T: e.LastT, V: e.LastV}}
 }
 
 // TooManyStates refuses a request whose states have turned out to pass their allowance.

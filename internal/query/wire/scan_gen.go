@@ -964,10 +964,13 @@ func (z *ScanTask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Count)
 	o = msgp.AppendInt64(o, z.LastPoint)
 	o = msgp.AppendBool(o, z.Lone)
-	o, err = z.Pause.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Pause")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unused)))
+	for za0002 := range z.Unused {
+		o, err = z.Unused[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unused", za0002)
+			return
+		}
 	}
 	return
 }
@@ -1066,10 +1069,23 @@ func (z *ScanTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Pause.UnmarshalMsg(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Pause")
+			err = msgp.WrapError(err, "Unused")
 			return
+		}
+		if cap(z.Unused) >= int(zb0003) {
+			z.Unused = (z.Unused)[:zb0003]
+		} else {
+			z.Unused = make([]msgp.Raw, zb0003)
+		}
+		for za0002 := range z.Unused {
+			bts, err = z.Unused[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unused", za0002)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1092,7 +1108,10 @@ func (z *ScanTask) Msgsize() (s int) {
 	for za0001 := range z.Feeds {
 		s += z.Feeds[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BytesPrefixSize + len(z.Question) + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.Pause.Msgsize()
+	s += msgp.Int64Size + msgp.BytesPrefixSize + len(z.Question) + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Unused {
+		s += z.Unused[za0002].Msgsize()
+	}
 	return
 }
 

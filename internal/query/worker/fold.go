@@ -44,6 +44,9 @@ func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error
 	if err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.FoldMethod, err)
 	}
+	if !call.Spec.ByLabels && call.plan.Merges() && slices.Contains(call.plan.Reducers, fold.Reducer{Op: "time_weighted_mean"}) {
+		return nil, cluster.Errorf(cluster.Unavailable, "a node of release 0.6.1 cannot merge the means over time of an upgraded one: ask an upgraded node")
+	}
 	call.turn = w.turnOf(ctx, call.Ticket)
 	call.spec = stitch.Spec{Start: call.Start, End: call.End, Aggregation: &chart.Aggregation{Windows: call.plan.Windows, Functions: call.plan.Functions}}
 	results := make([]wire.Result, len(call.Homes)+len(call.Batches))
@@ -83,6 +86,7 @@ type foldScratch struct {
 	scratch
 	folder   fold.Folder
 	operands [fold.MaxOperands]*operand
+	enders   []*ender
 }
 
 // operand is another field of the stretch's device.
@@ -106,6 +110,7 @@ func (t *foldTask) run(f func() error) error {
 		if err == nil && s.ScratchBytes()+s.arena.Bytes()+s.sides.Bytes()+s.folder.ScratchBytes() <= keptScratchBytes {
 			s.Part.Reset(nil, nil, nil, 0, 0)
 			clear(s.operands[:])
+			s.enders = nil
 			foldScratchPool.Put(s)
 		}
 		return err
@@ -167,7 +172,7 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []batchFile, p *wire.Patch) er
 	parts := partsOf(b, p)
 	err := t.load(&t.Part, b, files, &parts[0])
 	t.folder.Begin(b.Lone)
-	t.folder.CutAt(fold.Pause(p.Pause))
+	t.folder.LimitLines(b.Hold)
 	if err == nil && t.plan.Stored() {
 		t.EachWindow(&t.spec, t.folder.Window)
 	} else if err == nil {
@@ -207,8 +212,14 @@ func (t *foldTask) scan(b *wire.Batch, files []batchFile, others []wire.PatchPar
 			t.operands[i].present = false
 		}
 	}
+	t.enders = t.enders[:0]
 	for k := 0; k < len(others) && err == nil; k++ {
 		i := others[k].Operand
+		if i == wire.Ender {
+			t.enders = append(t.enders, new(ender))
+			err = t.load(&t.enders[len(t.enders)-1].Part, b, files, &others[k])
+			continue
+		}
 		if t.operands[i] == nil {
 			t.operands[i] = new(operand)
 		}
@@ -220,7 +231,7 @@ func (t *foldTask) scan(b *wire.Batch, files []batchFile, others []wire.PatchPar
 		o := t.operands[i]
 		switch {
 		case i == b.Own:
-			return t.values
+			return t.values[slice.Search(t.times, at[0]):][:len(at)]
 		case o == nil || !o.present:
 			return fold.Align(nil, at[:1], nil, nil)
 		}
@@ -231,11 +242,17 @@ func (t *foldTask) scan(b *wire.Batch, files []batchFile, others []wire.PatchPar
 	for from, n := 0, t.Part.Len(); from < n && err == nil; from += fold.BlockPoints {
 		t.times, t.values = t.Part.AppendPoints(t.times[:0], t.values[:0], from, min(from+fold.BlockPoints, n))
 		if err = t.Part.Err(); err == nil {
-			t.folder.Points(t.times, t.values, b.Tests, column)
+			t.foldBetweenEnds(b.Tests, column)
 		}
 		if err == nil {
 			err = t.pause()
 		}
+	}
+	if at, found := t.nextEnd(); found && err == nil {
+		t.folder.Cut(at)
+	}
+	for _, e := range t.enders {
+		err = errors.Join(err, e.Err())
 	}
 	return err
 }

@@ -27,6 +27,7 @@ type batchKind struct {
 	own         int
 	tests       uint32
 	lone        bool
+	hold        int64
 }
 
 type openBatch struct {
@@ -76,6 +77,7 @@ func (b *batcher) batchFor(kind batchKind, span stitch.Piece) *openBatch {
 	if s.batch == nil || b.full(s.batch) {
 		batch := &openBatch{Batch: wire.Batch{
 			First: kind.first, Last: kind.last, From: span.First, To: span.Last, Own: kind.own, Tests: kind.tests, Lone: kind.lone,
+			Hold: kind.hold,
 		}}
 		b.all, b.bytes = append(b.all, batch), b.bytes+batch.Msgsize()
 		*s = slot{span.First, span.Last, batch}

@@ -25,10 +25,10 @@ type homeFold struct {
 	ends    endPicker
 
 	at         wire.GroupAsk
-	pauses     []wire.Pause
 	members    []member
 	operandIDs map[series.Series]uint32
-	views      map[uint32]*home.View // by ID, of the members at hand
+	views      map[uint32]*home.View        // by ID, of the members at hand
+	named      map[series.Series]*home.View // the same, if the plan cuts lines, and their enders
 
 	// The group and the series at work.
 	group  uint32
@@ -40,7 +40,7 @@ type homeFold struct {
 }
 
 func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
-	w, h := t.worker, &homeFold{foldTask: t, at: wire.GroupAsk{Group: ask.Group, Index: ask.Index}, batches: batcher{plan: t.plan}, pauses: ask.Pauses}
+	w, h := t.worker, &homeFold{foldTask: t, at: wire.GroupAsk{Group: ask.Group, Index: ask.Index}, batches: batcher{plan: t.plan}}
 	sel := home.Selection{
 		Selectors: t.selectors, First: t.spec.Start, Last: t.spec.Last(), Exact: ask.Exact, Layout: ask.Layout, MaxSeries: wire.MaxAggregateSeries,
 		Generation: ask.Generation, Kinds: (*series.Kinds)(&t.Kinds),
@@ -58,9 +58,6 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 	err := t.run(func() error {
 		if err := h.list(sel); err != nil {
 			return err
-		}
-		for i := 0; ask.Again && i < len(h.members); i++ {
-			t.out.Members = append(t.out.Members, wire.Member{ID: h.members[i].id, Device: h.members[i].device})
 		}
 		if err := h.addAll(ask.Lone); err != nil || !t.dry || !apart || !h.isSlight() {
 			return err
@@ -91,23 +88,19 @@ func (h *homeFold) isSlight() bool {
 }
 
 // patchOf begins a stretch of a series of the group at work.
-func (h *homeFold) patchOf(id uint32) wire.Patch {
-	patch := wire.Patch{Group: h.group, ID: id}
-	if at, found := slices.BinarySearchFunc(h.pauses, id, func(p wire.Pause, id uint32) int { return cmp.Compare(p.ID, id) }); found {
-		patch.Pause = h.pauses[at].Steps
-	}
-	return patch
-}
+func (h *homeFold) patchOf(id uint32) wire.Patch { return wire.Patch{Group: h.group, ID: id} }
 
 // member is a series to fold.
 type member struct {
 	id, group uint32
+	name      string
 	device    series.Device
 }
 
 // list finds the members, in the order of their groups.
 func (h *homeFold) list(sel home.Selection) error {
 	places, groupOf := map[series.Series]uint32{}, h.plan.Grouper()
+	h.named = map[series.Series]*home.View{}
 	h.operandIDs, h.views = map[series.Series]uint32{}, map[uint32]*home.View{}
 	sel.NamesOnly, sel.Visit = true, func(views []home.View) {
 		if n := len(h.members); h.plan.Apart && n+len(views) > cap(h.members) { // append would grow them by only a quarter
@@ -129,7 +122,7 @@ func (h *homeFold) list(sel home.Selection) error {
 					places[name] = at
 				}
 			}
-			h.members = append(h.members, member{id, at, s.Device})
+			h.members = append(h.members, member{id, at, s.Name, s.Device})
 		}
 	}
 	reading, err := h.matching.read(h.ctx, &h.at, &sel, &h.core, func() bool { return h.Quote && len(h.members) > 0 })
@@ -146,12 +139,15 @@ func (h *homeFold) list(sel home.Selection) error {
 // viewsAtOnce is how many members are read together. All of a large group's heads would take much memory.
 const viewsAtOnce = 128
 
-// readViews replaces the views with those of some members and their operands.
+// readViews replaces the views with those of some members, their operands and their enders.
 func (h *homeFold) readViews(members []member) error {
 	sel := home.Selection{IDs: h.ids[:0], First: h.spec.Start, Last: h.spec.Last(), Layout: h.quote.Layout, KeepSealed: h.KeepSealed, Arena: &h.arena}
 	sel.OnlyLast = h.plan.Stored() && h.plan.Single() && h.plan.Functions == chart.SetOf(chart.Last)
 	for _, m := range members {
 		sel.IDs = append(sel.IDs, m.id)
+		if h.plan.CutsLines() {
+			sel.Exact = append(sel.Exact, series.Series{Name: m.name, Device: m.device}.Enders()...)
+		}
 		for _, o := range h.plan.Operands {
 			if id, ok := h.operandIDs[series.Series{Name: o.Field, Device: m.device}]; ok {
 				sel.IDs = append(sel.IDs, id)
@@ -162,8 +158,12 @@ func (h *homeFold) readViews(members []member) error {
 	h.core.turn.prepare(&sel)
 	reading, err := h.worker.cfg.Home.ReadOnCore(h.ctx, h.at.Group, h.at.Index, &sel, h.core.without)
 	clear(h.views)
+	clear(h.named)
 	for i := 0; err == nil && i < len(reading.Views); i++ {
 		h.views[reading.Views[i].ID] = &reading.Views[i]
+		if h.plan.CutsLines() {
+			h.named[reading.Views[i].Series] = &reading.Views[i]
+		}
 	}
 	return err
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
-// field is a series of a stretch's device: the one that is folded, or an operand.
+// field is a series of a stretch's device: the one that is folded, an operand, or an ender.
 type field struct {
 	*home.View
 	operand int
@@ -34,6 +34,16 @@ func (h *homeFold) add(shared *home.View) error {
 		} else if id, ok := h.operandIDs[series.Series{Name: o.Field, Device: view.Series.Device}]; ok && h.views[id] != nil {
 			fields = append(fields, field{h.views[id], i})
 		}
+	}
+	if h.kind.hold = h.plan.Holds[view.Series.Name]; h.plan.CutsLines() {
+		for _, name := range view.Series.Enders() {
+			if ender := h.named[name]; ender != nil {
+				fields = append(fields, field{ender, wire.Ender})
+			}
+		}
+	}
+	if h.plan.FindsCuts() && len(fields) == 1 && len(h.plan.Where) == 0 {
+		return nil
 	}
 	if len(fields) > 1 || h.plan.Ordered() {
 		return h.addInOrder(fields)
@@ -165,6 +175,11 @@ func (f field) loose(first, last int64) wire.PatchPart {
 func (h *homeFold) addLoose(fields []field, first, last int64) error {
 	own := fields[0].loose(first, last)
 	t := own.T
+	for i := 1; i < len(fields) && len(t) == 0; i++ {
+		if fields[i].operand == wire.Ender { // it cuts the line between two other stretches
+			t = fields[i].loose(first, last).T
+		}
+	}
 	if len(t) == 0 {
 		return nil
 	}
@@ -184,7 +199,7 @@ func (h *homeFold) addLoose(fields []field, first, last int64) error {
 	for _, f := range fields {
 		patch.Parts = append(patch.Parts, f.loose(first, last))
 	}
-	return h.foldPatch(&wire.Batch{First: first, Last: last, Own: h.kind.own, Tests: h.kind.tests, Lone: h.kind.lone}, nil, &patch)
+	return h.foldPatch(&wire.Batch{First: first, Last: last, Own: h.kind.own, Tests: h.kind.tests, Lone: h.kind.lone, Hold: h.kind.hold}, nil, &patch)
 }
 
 // fieldRun is a run of one of a stretch's fields.
@@ -243,8 +258,13 @@ func (h *homeFold) sendRuns(fields []field, runs []fieldRun, first, last int64) 
 		}
 		part := &patch.Parts[run.field]
 		part.Runs, part.Holes = append(part.Runs, uint32(at)), append(part.Holes, fields[run.field].Hidden.In(run.File.ID)...)
-		if run.field == 0 {
+		if run.field == 0 || part.Operand == wire.Ender {
 			span.Count += within(run.Run, first, last).Count
+		}
+	}
+	for _, part := range patch.Parts {
+		if part.Operand == wire.Ender {
+			span.Count += int64(len(part.T))
 		}
 	}
 	if span.Count > 0 {

@@ -83,6 +83,9 @@ func (call *scanCall) decode(data []byte) (err error) {
 	}
 	if call.spec = call.Spec.Stitch(); call.Op == wire.ScanFold {
 		call.plan, err = call.Fold.Plan()
+		for i := 0; i < len(call.programs) && err == nil; i++ {
+			call.programs[i].Cuts = call.plan.CutsLines()
+		}
 	}
 	return err
 }
@@ -187,7 +190,9 @@ func (t *scanTask) fold() error {
 	}
 	t.folder.Reset(plan)
 	t.folder.Begin(t.Lone)
-	t.folder.CutAt(fold.Pause(t.Pause))
+	if plan.CutsLines() {
+		t.folder.LimitLines(t.call.programs[t.Program].LineHold())
+	}
 	t.held.Reset(plan)
 	t.held.Begin(false)
 	if err := t.foldStream(s, plan, true, points == s); err != nil {

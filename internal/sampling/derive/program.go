@@ -23,6 +23,8 @@ type Program struct {
 	// Holds asks for the spans of time in which the result holds a value, which is for at most Hold unless that is zero.
 	Holds bool
 	Hold  int64
+	// Cuts keeps the times at which Where fails or an input holds no value, with NaN. No line crosses those.
+	Cuts bool
 }
 
 // Input is how one series counts in a Program.
@@ -54,6 +56,18 @@ func (p *Program) NeedsCarry(input int) bool {
 		}
 	}
 	return false
+}
+
+// LineHold returns how far apart two points of the result may lie for a line to join them, or zero for any distance.
+// That is the shortest among its own hold and those of the inputs that give it points.
+func (p *Program) LineHold() int64 {
+	shortest := p.Hold
+	for i, in := range p.Inputs {
+		if p.Expr.Names(i) && in.Hold > 0 && (shortest == 0 || in.Hold < shortest) {
+			shortest = in.Hold
+		}
+	}
+	return shortest
 }
 
 // Nanos returns about how long a pass over so many points of all inputs takes.

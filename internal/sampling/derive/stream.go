@@ -178,6 +178,10 @@ func (s *Stream) keep(rows []int64, values, truth []float64) {
 	if s.T, s.V = rows, values; n == len(rows) {
 		return
 	}
+	if s.program.Cuts {
+		s.keepCuts(rows, values, truth)
+		return
+	}
 	t := append(s.keptT[:0], rows[:n]...)
 	for from := n; from < len(rows); from += n {
 		from += vector.Leading(values[from:], truth[from:], false)
@@ -188,4 +192,17 @@ func (s *Stream) keep(rows []int64, values, truth []float64) {
 		t = append(t, rows[from:from+n]...)
 	}
 	s.T, s.V, s.Beside, s.keptT = t, values[:len(t)], s.Beside[:min(len(t), len(s.Beside))], t
+}
+
+// keepCuts is keep for a Program that Cuts. A result that is not finite is no point, and cuts nothing.
+func (s *Stream) keepCuts(rows []int64, values, truth []float64) {
+	t, v := s.keptT[:0], values[:0]
+	for i, at := range rows {
+		if !vector.Passes(0, truth[i]) {
+			t, v = append(t, at), append(v, math.NaN())
+		} else if vector.Passes(values[i], 1) {
+			t, v = append(t, at), append(v, values[i])
+		}
+	}
+	s.T, s.V, s.keptT = t, v, t
 }

@@ -163,14 +163,10 @@ func (c *cell) countRise(p *Plan, terms []float64, from, to float64) []float64 {
 }
 
 // addRises is addStep for each of a series' points.
-func (c *cell) addRises(p *Plan, t []int64, v, scratch []float64, steps *stepCounts) []float64 {
+func (c *cell) addRises(p *Plan, v, scratch []float64) []float64 {
 	scratch = scratch[:0]
-	for i, from := 1, 0; i < len(v); i++ {
+	for i := 1; i < len(v); i++ {
 		scratch = c.countRise(p, scratch, v[i-1], v[i])
-		if i+1 == len(t) || t[i+1]-t[i] != t[i]-t[i-1] {
-			steps.add(t[i]-t[i-1], i-from)
-			from = i
-		}
 	}
 	c.area.AddAll(scratch)
 	return scratch
@@ -187,13 +183,12 @@ func (c *cell) addLine(a, b chart.Point) {
 }
 
 // addLines adds those between a series' points. Where they are evenly spaced, the values are added first.
-func (c *cell) addLines(t []int64, v []float64, scratch *exact.Total, steps *stepCounts) {
+func (c *cell) addLines(t []int64, v []float64, scratch *exact.Total) {
 	for i := 0; i+1 < len(t); {
 		step, j := t[i+1]-t[i], i+1
 		for step > 0 && j+1 < len(t) && t[j+1]-t[j] == step {
 			j++
 		}
-		steps.add(step, j-i)
 		if j == i+1 {
 			c.addLine(chart.Point{T: t[i], V: v[i]}, chart.Point{T: t[j], V: v[j]})
 		} else {
@@ -205,29 +200,4 @@ func (c *cell) addLines(t []int64, v []float64, scratch *exact.Total, steps *ste
 		}
 		i = j
 	}
-}
-
-// cut returns where the line from a to b leaves a's window, and from where on it counts for b's, which is a later one.
-// An Integral loses nothing, so it gives b's window the empty ones before it too, as InfluxDB does.
-func (p *Plan) cut(a, b chart.Point) (leaves, enters chart.Point) {
-	if p.rises() {
-		return a, a
-	}
-	_, last := p.Of(a.T)
-	leaves = between(a, b, last+1)
-	if p.area == Integral {
-		return leaves, leaves
-	}
-	first, _ := p.Of(b.T)
-	return leaves, between(a, b, first)
-}
-
-// between returns the point of the line from a to b at a time.
-func between(a, b chart.Point, t int64) chart.Point {
-	share := float64(uint64(t-a.T)) / float64(uint64(b.T-a.T))
-	v := a.V + float64((b.V-a.V)*share)
-	if math.IsNaN(v - v) { // the difference overflowed
-		v = float64(a.V*(1-share)) + float64(b.V*share)
-	}
-	return chart.Point{T: t, V: v}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -14,15 +15,7 @@ type Collector struct {
 	names  []series.Series // of each Group
 	places map[series.Series]Group
 	sheets []groupSheet
-	groups map[Group]*collected // those that have ends
-
-	// In a second pass, by series. Only those of doubtful groups have a pace.
-	paces   map[uint64]pace
-	devices map[uint64]series.Device
-	refusal error
-	// From the first pass.
-	sideBySide   map[Group]bool
-	mergedPoints uint64
+	ends   map[Group][]seriesEnds
 }
 
 // Group is how a Collector knows one.
@@ -33,19 +26,18 @@ type groupSheet struct {
 	data  []byte
 }
 
-type collected struct {
-	ends  []seriesEnds
-	steps map[uint64][]byte // by series: the Ends.Steps of all its stretches
+type seriesEnds struct {
+	Ends
+	series uint64
+	hold   int64
 }
 
-type seriesEnds struct {
-	First, Last chart.Point
-	series      uint64
-}
+// mostEmptyWindows bounds those that lines pass through, as two points may have any number between them.
+const mostEmptyWindows = chart.BudgetBytes / valueBytes
 
 // NewCollector returns one with no groups.
 func NewCollector(p *Plan) *Collector {
-	return &Collector{plan: p, places: map[series.Series]Group{}, groups: map[Group]*collected{}}
+	return &Collector{plan: p, places: map[series.Series]Group{}, ends: map[Group][]seriesEnds{}}
 }
 
 // Expect makes room for what has been priced.
@@ -67,20 +59,9 @@ func (c *Collector) Group(name series.Series) Group {
 // Add keeps a sheet until its row is made.
 func (c *Collector) Add(g Group, sheet []byte) { c.sheets = append(c.sheets, groupSheet{g, sheet}) }
 
-// AddEnds takes those of a stretch of the series that has some number, which no other has.
-func (c *Collector) AddEnds(group Group, number uint64, ends Ends) {
-	g := c.groups[group]
-	if g == nil {
-		g = new(collected)
-		c.groups[group] = g
-	}
-	g.ends = append(g.ends, seriesEnds{ends.First, ends.Last, number})
-	if len(ends.Steps) > 0 {
-		if g.steps == nil {
-			g.steps = map[uint64][]byte{}
-		}
-		g.steps[number] = append(g.steps[number], ends.Steps...)
-	}
+// AddEnds takes those of a stretch of the series that has some number, which no other has. hold is as for Folder.LimitLines.
+func (c *Collector) AddEnds(group Group, number uint64, hold int64, ends Ends) {
+	c.ends[group] = append(c.ends[group], seriesEnds{ends, number, hold})
 }
 
 // byGroup yields each group's sheets, and where they are kept.
@@ -97,27 +78,33 @@ func (c *Collector) byGroup(yield func([]groupSheet, [][]byte) bool) {
 	}
 }
 
-// drain visits the whole windows of one group after another, and then ends the group if it had any. ended is for
-// groupLines.ended. It lets go of the sheets as it goes.
-func (c *Collector) drain(m *merger, visit func(whole *cell, ended int64), end func(series.Series)) error {
-	p := c.plan
-	if err := c.Check(); err != nil {
-		return err
-	}
+// drain visits the whole windows of one group after another, and then ends the group if it had any. It lets go of the sheets
+// as it goes.
+func (c *Collector) drain(m *merger, visit func(whole *cell), end func(series.Series)) error {
+	p, empty, emptyWindows := c.plan, new(cell), 0
 	for kept, sheets := range c.byGroup {
 		var lines groupLines
-		if g := c.groups[kept[0].group]; g != nil {
-			g.sortEnds()
-			sheets = lines.drawAll(p, &m.cell, g.ends, sheets)
-		}
-		points := false
+		sheets = lines.drawAll(p, &m.cell, c.ends[kept[0].group], sheets)
+		points, previous := false, int64(0)
 		err := m.each(p, sheets, func(whole *cell) {
-			if whole.Count > 0 || p.Previous {
-				points = true
-				lines.bridge(p, whole)
-				visit(whole, lines.ended[whole.T])
+			if whole.Count == 0 && !p.Previous {
+				return
 			}
+			if points && p.area == Integral {
+				for passed := range lines.emptyWindows(p, empty, previous, whole.T) {
+					if emptyWindows++; emptyWindows > mostEmptyWindows {
+						break
+					}
+					visit(passed)
+				}
+			}
+			points, previous = true, whole.T
+			lines.bridge(p, whole)
+			visit(whole)
 		})
+		if emptyWindows > mostEmptyWindows {
+			return cluster.Errorf(cluster.OverBudget, "the lines pass through over %d windows; longer windows would fit", mostEmptyWindows)
+		}
 		if err != nil {
 			return err
 		}
@@ -133,9 +120,9 @@ func (c *Collector) drain(m *merger, visit func(whole *cell, ended int64), end f
 func (c *Collector) Rows() ([]Row, error) {
 	p, rows := c.plan, make([]Row, 0, len(c.names))
 	columns := make([][]Value, len(p.Reducers))
-	err := c.drain(new(merger), func(whole *cell, ended int64) {
+	err := c.drain(new(merger), func(whole *cell) {
 		for i, r := range p.Reducers {
-			if r.Op != Integral || whole.Count > ended {
+			if whole.has(p, r) {
 				columns[i] = whole.appendResults(columns[i], p, i)
 			}
 		}
@@ -156,40 +143,29 @@ type Series struct {
 	V []float64
 }
 
-// Local folds series that are at hand.
+// Local folds series that are at hand. Their values are as for Folder.Points. It does not check their DeviceLabels.
 func Local(p *Plan, all []Series) ([]Row, error) {
 	byName := map[series.Series]*Series{}
 	for i := range all {
 		byName[all[i].Series] = &all[i]
 	}
-	c := NewCollector(p)
-	c.addLocal(all, byName, nil)
-	if pauses, _ := c.Suspects(); len(pauses) > 0 {
-		for i := range all {
-			c.AddDevice(uint64(i), all[i].Device)
-		}
-		c.addLocal(all, byName, pauses)
-	}
-	return c.Rows()
-}
-
-func (c *Collector) addLocal(all []Series, byName map[series.Series]*Series, pauses map[uint64]Pause) {
-	p, groupOf, f := c.plan, c.plan.Grouper(), new(Folder)
+	c, groupOf, f := NewCollector(p), p.Grouper(), new(Folder)
 	f.Reset(p)
 	for i, s := range all {
 		if !p.Folds(s.Name) {
 			continue
 		}
 		f.Begin(false)
-		f.CutAt(pauses[uint64(i)])
+		f.LimitLines(p.Holds[s.Name])
 		f.Points(s.T, s.V, p.Tests(s.Series), func(operand int, at []int64) []float64 {
 			other := cmp.Or(byName[series.Series{Name: p.Operands[operand].Field, Device: s.Device}], &Series{})
 			return Align(nil, at, other.T, other.V)
 		})
 		group := c.Group(groupOf(s.Series))
 		for _, ends := range f.End() {
-			c.AddEnds(group, uint64(i), ends)
+			c.AddEnds(group, uint64(i), p.Holds[s.Name], ends)
 		}
 		c.Add(group, f.Sheet())
 	}
+	return c.Rows()
 }

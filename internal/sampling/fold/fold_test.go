@@ -111,11 +111,11 @@ func TestSpreadAndRankEqualPlainVersions(t *testing.T) {
 func TestLinesAcrossWindows(t *testing.T) {
 	s := fold.Series{T: []int64{0, 5, 35, 38}, V: []float64{2, 0, 30, 30}}
 	for r, want := range map[fold.Reducer][]float64{
-		{Op: fold.Integral, Arg: 1}: {5 + 12.5, 437.5 + 90},              // the empty windows' area goes to the next
-		{Op: "time_weighted_mean"}:  {(5 + 12.5) / 10, (137.5 + 90) / 8}, // and is left out of a mean
+		{Op: fold.Integral, Arg: 1}: {5 + 12.5, 100, 200, 137.5 + 90},
+		{Op: "time_weighted_mean"}:  {(5 + 12.5) / 10, (137.5 + 90) / 8}, // which has no empty windows
 	} {
 		got := local(t, fold.Spec{Windows: chart.Windows{Every: 10}, Reducers: []fold.Reducer{r}}, s)[0].Columns[0]
-		if len(got) != 2 || got[0].V != want[0] || got[1].V != want[1] || got[1].Window != 30 {
+		if !slices.EqualFunc(got, want, func(got fold.Value, want float64) bool { return got.V == want }) || got[len(got)-1].Window != 30 {
 			t.Errorf("%v gave %v, want %v", r, got, want)
 		}
 	}

@@ -23,10 +23,11 @@ type Folder struct {
 	last  int64 // the last time of the cell's window
 	cells int   // that it has begun
 	lone  bool
-	pause Pause
-	steps stepCounts // of the lines that it has drawn
-	ends  Ends       // of its latest part
-	parts []Ends     // the earlier ones
+	hold  int64  // that limits its lines
+	ends  Ends   // of its latest part
+	parts []Ends // the earlier ones
+	isCut bool   // since its last point
+	cutAt int64
 
 	// The group's earlier stretches: one sheet of those that have been merged, and the others' sheets with their ends.
 	merged []byte
@@ -43,10 +44,8 @@ type Folder struct {
 }
 
 // Ends is the first and last point of a stretch, or of a part of it. The lines between them are drawn by the Collector.
-type Ends struct {
-	First, Last chart.Point
-	Steps       []byte // in a stretch's last part: the encoded stepCounts of all its parts
-}
+// If their values are NaN, they are a time that no line crosses.
+type Ends struct{ First, Last chart.Point }
 
 // Reset forgets any group, and takes a plan.
 func (f *Folder) Reset(p *Plan) {
@@ -56,25 +55,23 @@ func (f *Folder) Reset(p *Plan) {
 // Begin starts a stretch of a series, and drops one that was not ended. lone says that the group has no other points from its
 // first to its last.
 func (f *Folder) Begin(lone bool) {
-	f.pause = Pause{}
-	f.steps.reset()
+	f.hold, f.isCut = 0, false
 	f.out, f.cells, f.lone, f.parts = sheetWriter{data: f.out.data[:0]}, 0, lone, f.parts[:0]
 	f.cell.reset(0)
 }
 
-// Pause is the shortest step at which a series is cut, in nanoseconds. Zero stands for none.
-type Pause struct {
-	Nanos uint64
-	Early uint64 // for steps that begin before Until; only a gateway of 0.6.0 asks for it
-	Until int64
-}
+// LimitLines says how far apart two points of the stretch may lie for a line to join them. Zero is no limit.
+func (f *Folder) LimitLines(hold int64) { f.hold = hold }
 
-// CutAt ends a part of the stretch at each pause. See Collector.Suspects.
-func (f *Folder) CutAt(p Pause) { f.pause = p }
-
-func (f *Folder) pauses(from, to int64) bool {
-	p, step := &f.pause, uint64(to-from)
-	return p.Nanos > 0 && step >= p.Nanos || p.Early > 0 && step >= p.Early && from < p.Until
+// Cut ends the stretch's line at a time after its points so far, and before the next. It is for a plan that CutsLines.
+func (f *Folder) Cut(t int64) {
+	if f.isCut {
+		return
+	}
+	if f.plan.FindsCuts() {
+		f.add([]int64{t}, []float64{0})
+	}
+	f.isCut, f.cutAt = true, t
 }
 
 // Window adds the stretch's next window, for a plan that is Stored. outer says that it may be the first or the last.
@@ -92,6 +89,7 @@ type Column func(operand int, t []int64) []float64
 var truths = [2][]float64{{0}, {1}}
 
 // Points adds those of the stretch's next points for which the plan's condition holds. tests is from Plan.Tests.
+// If the plan CutsLines, a value that is NaN stands for a Cut.
 func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
 	if p := f.plan; len(p.Where) > 0 && len(t) > 0 {
 		f.operands = f.operands[:0]
@@ -106,53 +104,79 @@ func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
 		for i, holds := range f.passed {
 			if holds == 1 {
 				f.t, f.v = append(f.t, t[i]), append(f.v, v[i])
+			} else if p.CutsLines() {
+				f.t, f.v = append(f.t, t[i]), append(f.v, math.NaN())
 			}
 		}
 		t, v = f.t, f.v
 	}
+	if !f.plan.CutsLines() {
+		f.add(t, v)
+		return
+	}
 	for len(t) > 0 {
-		f.reach(chart.Point{T: t[0], V: v[0]}, len(t) == 1)
+		n := f.unbroken(t, v)
+		switch {
+		case n == 0:
+			f.Cut(t[0])
+			n = 1
+		case f.plan.FindsCuts():
+			f.isCut = false
+		default:
+			f.add(t[:n], v[:n])
+		}
+		t, v = t[n:], v[n:]
+	}
+}
+
+// unbroken returns how many of the first points are joined by lines.
+func (f *Folder) unbroken(t []int64, v []float64) int {
+	for i, x := range v {
+		if math.IsNaN(x) || i > 0 && !withinHold(t[i-1], t[i], f.hold) {
+			return i
+		}
+	}
+	return len(v)
+}
+
+// add takes points that are unbroken.
+func (f *Folder) add(t []int64, v []float64) {
+	for len(t) > 0 {
+		f.reach(chart.Point{T: t[0], V: v[0]})
 		n, found := slices.BinarySearch(t, f.last)
 		if found {
 			n++
-		}
-		for i, cuts := 1, f.pause != (Pause{}); cuts && i < n; i++ {
-			if f.pauses(t[i-1], t[i]) {
-				n = i
-			}
 		}
 		f.addTo(&f.cell, t[:n], v[:n])
 		t, v = t[n:], v[n:]
 	}
 }
 
-// leavesLine reports whether only the Collector can draw the line to a point of a later window. That is so for one that passes
-// through windows where other series may have points, and for one whose area is dropped if it ends the series.
-func (f *Folder) leavesLine(next chart.Point, mayBeLast bool) bool {
-	p := f.plan
-	if !p.Bridges() && (p.area != Integral || !mayBeLast) {
+// passesWindows reports whether the line to the next point counts in windows before that one's. Only the Collector can draw it.
+func (f *Folder) passesWindows(next chart.Point) bool {
+	if next.T <= f.last || !f.plan.Bridges() {
 		return false
 	}
-	start, _ := p.Of(next.T)
-	return start > f.last+1 && (p.Bridges() || start == next.T)
+	start, _ := f.plan.Of(next.T)
+	return start > f.last+1
 }
 
-// reach makes the cell that of the next point, and draws the line to it.
-func (f *Folder) reach(next chart.Point, mayBeLast bool) {
+// reach makes the cell that of the next point, and draws the line to it, if there is one.
+func (f *Folder) reach(next chart.Point) {
 	p, c, from := f.plan, &f.cell, f.ends.Last
-	cut := f.cells > 0 && (f.pauses(from.T, next.T) || next.T > f.last && f.leavesLine(next, mayBeLast))
-	if cut {
+	draws := p.area != "" && f.cells > 0 && !f.isCut && joins(from, next, f.hold)
+	switch {
+	case f.cells == 0:
+		f.reportCut()
+		f.ends.First = next
+	case draws && f.passesWindows(next):
 		f.parts = append(f.parts, f.ends)
+		f.ends.First, draws = next, false
 	}
-	if cut || f.cells == 0 {
-		f.ends.First, from = next, next
-	}
-	if p.area != "" {
-		f.steps.add(next.T-from.T, 1)
-	}
+	f.isCut = false
 	if f.cells > 0 && next.T > f.last {
-		if !cut && p.area != "" {
-			leaves, enters := p.cut(from, next)
+		if draws {
+			leaves, enters := p.atEdges(from, next)
 			c.addStep(p, from, leaves)
 			from = enters
 		}
@@ -167,8 +191,15 @@ func (f *Folder) reach(next chart.Point, mayBeLast bool) {
 		c.reset(start)
 		f.cells++
 	}
-	if p.area != "" {
+	if draws {
 		c.addStep(p, from, next)
+	}
+}
+
+// reportCut tells the Collector of one that lies before the stretch's first point, or after its last.
+func (f *Folder) reportCut() {
+	if f.isCut && f.plan.area != "" {
+		f.parts = append(f.parts, Ends{cutAt(f.cutAt), cutAt(f.cutAt)})
 	}
 }
 
@@ -190,9 +221,9 @@ func (f *Folder) addTo(c *cell, t []int64, v []float64) {
 		f.spare = c.addSquares(v, f.spare)
 	}
 	if p.rises() {
-		f.spare = c.addRises(p, t, v, f.spare, &f.steps)
+		f.spare = c.addRises(p, v, f.spare)
 	} else if p.area != "" {
-		c.addLines(t, v, &f.sum, &f.steps)
+		c.addLines(t, v, &f.sum)
 	}
 	if p.ranked {
 		c.values.add(t, v)
@@ -219,12 +250,9 @@ func (f *Folder) End() []Ends {
 	}
 	f.out.data = f.out.data[:0]
 	if f.cells > 0 && f.plan.area != "" {
-		last := f.ends
-		if f.plan.area != Rises && !f.plan.Apart && f.pause == (Pause{}) { // a gateway of 0.6.0 needs those of an Increase too
-			last.Steps = f.steps.append(nil)
-		}
-		f.parts = append(f.parts, last)
+		f.parts = append(f.parts, f.ends)
 	}
+	f.reportCut()
 	return f.parts
 }
 

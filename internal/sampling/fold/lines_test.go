@@ -1,18 +1,18 @@
 package fold_test
 
 import (
-	"fmt"
 	"math"
 	"math/big"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 )
 
 // unevenFleet returns a group whose series each have a pace of their own, with many points on multiples of ten.
@@ -24,13 +24,6 @@ func unevenFleet(rng *rand.Rand) []fold.Series {
 		for at := 5 * rng.Int64N(9); at < 300; at += 5 + 5*rng.Int64N(pace) {
 			s.T, s.V = append(s.T, at), append(s.V, float64(rng.IntN(100)))
 		}
-	}
-	for _, id := range []string{"x", "y"} { // side by side, which shows that the tag names devices
-		s := fold.Series{Series: series.Series{Name: "a", Device: series.NewDevice(map[string]string{"id": id})}}
-		for at := int64(1000); at < 1300; at += 5 {
-			s.T, s.V = append(s.T, at), append(s.V, 1)
-		}
-		all = slices.Concat(all, []fold.Series{s})
 	}
 	return all
 }
@@ -81,7 +74,7 @@ func TestAGroupsIntegralIsTheSumOfItsSeries(t *testing.T) {
 func TestAGroupsIncreaseIsTheExactSumOfItsSeriesOwnRises(t *testing.T) {
 	for seed := range uint64(50) {
 		rng, want := rand.New(rand.NewPCG(seed, 11)), new(big.Rat)
-		all := drawn("####  ####  ##", "    ##    ##")[:1+seed%2]
+		all := unevenFleet(rng)[:1+seed%2]
 		for k, s := range all {
 			for i := range s.V {
 				if s.V[i] = 1e6*float64(k) + math.Exp(3*rng.NormFloat64()); i > 0 && s.V[i] > s.V[i-1] {
@@ -96,15 +89,34 @@ func TestAGroupsIncreaseIsTheExactSumOfItsSeriesOwnRises(t *testing.T) {
 	}
 }
 
-func TestALineIsCutAtAWindowsEdgeWithNoRounding(t *testing.T) {
-	line := fold.Series{Series: series.Series{Name: "a"}, T: []int64{0, 30}, V: []float64{-1, 1}}
-	marks := fold.Series{Series: series.Series{Name: "a", Device: series.NewDevice(map[string]string{"id": "1"})}, T: []int64{15}, V: []float64{0}}
-	spec := fold.Spec{Windows: chart.Windows{Every: 10}, Reducers: []fold.Reducer{{Op: "time_weighted_mean"}}, Separate: true}
-	var broken error
-	if middle := local(t, spec, line, marks)[0].Columns[0][1].V; math.Abs(middle) > 1e-15 {
-		t.Fatalf("the mean is %v", middle)
-	} else if middle != 0 {
-		broken = fmt.Errorf("the mean is %v, and not 0", middle)
+func TestALineIsRoundedOnlyAtEdgesAndInTheResult(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 13))
+		var s fold.Series
+		s.T, s.V = awkward.Series(rng, 2+rng.IntN(60))
+		length := uint64(s.T[len(s.T)-1] - s.T[0])
+		windows, unit := chart.Windows{Every: 1 + int64(length/(3+rng.Uint64N(200)))}, 1+rng.Int64N(1<<rng.IntN(40))
+		areas := reference.Areas(windows, reference.Line{T: s.T, V: s.V})
+		for _, got := range local(t, fold.Spec{Windows: windows, Reducers: []fold.Reducer{{Op: "time_weighted_mean"}}}, s)[0].Columns[0] {
+			if area, has := areas[got.Window]; has && got.V != area.Mean() {
+				t.Fatalf("seed %d: the mean is %+v, want %v", seed, got, area.Mean())
+			}
+		}
+		integrals := local(t, fold.Spec{Windows: windows, Reducers: []fold.Reducer{{Op: fold.Integral, Arg: float64(unit)}}}, s)[0].Columns[0]
+		for _, got := range integrals {
+			if area, has := areas[got.Window]; has && got.V != area.Integral(unit) {
+				t.Fatalf("seed %d: the integral is %+v, want %v", seed, got, area.Integral(unit))
+			}
+		}
+		if len(s.T) > 1 && len(integrals) != len(areas) {
+			t.Fatalf("seed %d: %d windows have an integral, want %d", seed, len(integrals), len(areas))
+		}
 	}
-	knownbug.Expect(t, "integral_rounds_at_window_edges", broken, `the mean is -?[\d.]+e-17, and not 0`)
+}
+
+func TestALineThroughEndlessWindowsIsRefused(t *testing.T) {
+	plan, _ := fold.NewPlan(&fold.Spec{Windows: chart.Windows{Every: 1}, Reducers: []fold.Reducer{{Op: fold.Integral, Arg: 1}}})
+	if _, err := fold.Local(plan, []fold.Series{{T: []int64{0, 1e18}, V: []float64{1, 1}}}); !cluster.Is(err, cluster.OverBudget) {
+		t.Errorf("got %v", err)
+	}
 }

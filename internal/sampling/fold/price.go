@@ -1,6 +1,7 @@
 package fold
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -17,10 +18,6 @@ const (
 
 	// EndsBytes is what one Ends takes.
 	EndsBytes = 48
-	// PauseBytes is what a pause takes in a second pass: a burst, and an Ends before and after series are joined.
-	PauseBytes = 2*EndsBytes + 48
-	// SuspectBytes is what a series takes in that pass, with its labels.
-	SuspectBytes = 300
 
 	// OpenBytes is the most that sheets may take where no useful bound is known beforehand, as with distinct values.
 	OpenBytes = 16 << 20
@@ -72,7 +69,7 @@ func (p *Plan) Stretch(first, last, points int64) (_ Size, work int64) {
 	if p.ranked {
 		nanos += 10 * int64(1+len(p.Reducers))
 	}
-	if p.histogram || p.kept.Arg > BlockPoints {
+	if p.histogram || p.kept.Arg > BlockPoints && !p.FindsCuts() {
 		nanos += 100
 	}
 	return size, work + points*nanos/WorkNanos
@@ -131,7 +128,7 @@ type Price struct {
 
 // Add charges a group, given all its sheets. lone says that it has one series.
 func (b *Price) Add(p *Plan, s Size, lone bool) {
-	windows := p.Touched(s.First, s.Last, s.Cells)
+	windows := p.windowsOf(s)
 	b.Groups, b.Windows, b.Points = b.Groups+1, b.Windows+windows, b.Points+s.Points
 	b.Sheets, b.Bytes = b.Sheets+s.Sheets, b.Bytes+groupBytes+s.Sheets*sheetBytes+s.Cells*p.CellBytes()
 	if p.Functions.Adds() {
@@ -159,12 +156,20 @@ func (b *Price) Add(p *Plan, s Size, lone bool) {
 	}
 }
 
+// windowsOf returns the most windows that a group has results for. An Integral has them between its points too.
+func (p *Plan) windowsOf(s Size) int64 {
+	if p.area == Integral {
+		return p.Touched(s.First, s.Last, math.MaxInt32)
+	}
+	return p.Touched(s.First, s.Last, s.Cells)
+}
+
 // BridgeWork returns the most work that a Collector has with the lines of so many series of a group.
 func (p *Plan) BridgeWork(s Size, series int64) int64 {
-	if !p.Bridges() || series < 2 {
+	if !p.Bridges() || series < 2 && p.area != Integral {
 		return 0
 	}
-	return series * p.Touched(s.First, s.Last, s.Cells)
+	return series * p.windowsOf(s)
 }
 
 // Merge adds the price of other groups.

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
@@ -12,7 +13,7 @@ import (
 func (c *cell) appendResults(dst []Value, p *Plan, i int) []Value {
 	c.tidy(p)
 	switch p.Reducers[i].Op {
-	case Distinct, Top, Bottom, Earliest, Latest:
+	case Distinct, Top, Bottom, Earliest, Latest, Cuts:
 		dst = slices.Grow(dst, len(c.items))
 		for _, it := range c.items {
 			dst = append(dst, Value{c.T, it.T, it.V})
@@ -39,7 +40,7 @@ func (c *cell) result(p *Plan, i int) (one chart.Point) {
 	case Stddev:
 		one.V = c.stddev()
 	case Integral:
-		one = chart.Point{T: c.Results[chart.Last].T, V: c.area.Quotient(int64(r.Arg)) / 2}
+		one = chart.Point{T: c.Results[chart.Last].T, V: c.integral(int64(r.Arg))}
 	case weightedMean:
 		one.V = c.weightedMean()
 	case Increase, Rises:
@@ -142,6 +143,21 @@ func (c *cell) stddev() float64 {
 	squares.Lsh(squares.Mul(&squares, n), uint(scale-least))
 	squares.Sub(&squares, sum.Lsh(sum.Mul(&sum, &sum), uint(sumScale-least)))
 	return math.Sqrt(max(0, quotient(&squares, least, n.Mul(n, big.NewInt(c.Count-1)))))
+}
+
+func (c *cell) integral(unit int64) float64 {
+	if unit < 1<<62 {
+		return c.area.Quotient(2 * unit)
+	}
+	return c.area.Quotient(unit) / 2
+}
+
+// has reports whether a window gives a reducer anything. As in InfluxDB, a point on its start gives no Integral by itself.
+func (c *cell) has(p *Plan, r Reducer) bool {
+	if r.Op == Integral {
+		return c.span != exact.Int128{} || c.Count > 0 && c.Results[chart.Last].T > c.T
+	}
+	return c.Count > 0 || p.Previous
 }
 
 // weightedMean is the plain mean if no line has any length, as with a lone point.

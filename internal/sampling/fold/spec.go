@@ -7,11 +7,13 @@
 package fold
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
@@ -43,6 +45,8 @@ const (
 	Latest   Op = "latest"
 	// Durations gives each value that holds in a window, with how long it does in place of its time. It needs Previous, and stands alone.
 	Durations Op = "durations"
+	// Cuts gives, for any two points of a series that a condition or the end of a value parts, a time between them. It stands alone.
+	Cuts Op = "cuts"
 )
 
 // Reducer is an Op with its argument.
@@ -77,8 +81,8 @@ type Spec struct {
 	// A group is the series that share their name and the labels By. With Apart, it is one series.
 	By    []string
 	Apart bool
-	// Separate says that the series of each group are known to be separate devices. See Doubt.
-	Separate bool
+	// Each says that series which are Apart will be merged afterwards, or cannot be told from a group of one.
+	Each bool
 	// Only the points for which Where holds count. Fields, if not empty, are the names to fold, and the other series are operands.
 	Where    formula.Formula
 	Operands []Operand
@@ -88,6 +92,10 @@ type Spec struct {
 	Bins chart.Bins // in place of Windows
 	// Untimed says that the time of a Percentile is not needed, so that only bare values travel.
 	Untimed bool
+	// Holds has, by name, how far apart two points may lie for a line to join them. Other names have no limit.
+	Holds map[string]int64
+	// Uncut has lines cross what the condition leaves out, text and stale markers. Cutting them needs cluster.Version7.
+	Uncut bool
 }
 
 // Request asks for the folds of a Scope.
@@ -115,6 +123,7 @@ type Answer struct {
 	Rows     []Row       // sorted by series.Compare
 	Strings  *spell.Book // of the values of the rows of text
 	Cost     chart.Cost
+	Metadata *cluster.Metadata // at the snapshot
 	// Release must be called once the rows are no longer needed. It frees their budget.
 	Release func()
 }
@@ -155,7 +164,7 @@ func NewPlan(s *Spec) (*Plan, error) {
 		return nil, errSpec
 	}
 	p.settles = p.histogram && !slices.Contains(s.Reducers, Reducer{Op: Distinct}) && !s.Previous
-	p.open = p.Binned() || p.kept.Op != "" && len(s.Where) > 0 ||
+	p.open = p.Binned() || p.FindsCuts() || p.kept.Op != "" && len(s.Where) > 0 ||
 		p.histogram && !slices.ContainsFunc(s.Reducers, func(r Reducer) bool { return r.Op.ranks() })
 	needsItems := func(r Reducer) bool {
 		return r.Op == Mode || r.Op == CountDistinct || r.Op == Distinct || r.Op == Durations
@@ -192,6 +201,9 @@ func (p *Plan) need(r Reducer) (ok bool) {
 	case Durations:
 		p.histogram = true
 		return p.Previous && len(p.Reducers) == 1
+	case Cuts:
+		p.kept = Reducer{Op: Earliest, Arg: math.MaxInt32}
+		return !p.Previous && len(p.Reducers) == 1
 	case Integral, weightedMean:
 		if p.Previous {
 			return r.Op == weightedMean
@@ -235,13 +247,39 @@ func (p *Plan) rises() bool { return p.area == Increase || p.area == Rises }
 func (p *Plan) hasArea() bool { return p.area != "" || p.Previous && p.TakesPoints() }
 
 // Ordered reports whether the parts of a series must not interleave in time.
-func (p *Plan) Ordered() bool { return p.area != "" || p.settles }
+func (p *Plan) Ordered() bool { return p.area != "" || p.settles || p.FindsCuts() }
 
-// Bridges reports whether a series' line counts in the windows that it only passes through, if others of its group have points there.
-func (p *Plan) Bridges() bool { return p.area == weightedMean && !p.Apart && !p.Single() }
+// FindsCuts reports whether the plan is that of Cuts.
+func (p *Plan) FindsCuts() bool { return p.Reducers[0].Op == Cuts }
 
-// MayTakeTurns reports whether the result depends on which series of a group are one device. See Collector.Suspects.
-func (p *Plan) MayTakeTurns() bool { return p.area != "" && !p.rises() && !p.Apart && !p.Separate }
+// DrawsLines reports whether a result depends on the straight lines between a series' points.
+func (p *Plan) DrawsLines() bool { return p.area != "" && !p.rises() || p.FindsCuts() }
+
+// CutsLines reports whether a Folder must be told where those are cut.
+func (p *Plan) CutsLines() bool { return p.DrawsLines() && !p.Uncut }
+
+// Bridges reports whether a line counts in the windows that it only passes through. For a mean that is so only where other
+// series of its group have points.
+func (p *Plan) Bridges() bool {
+	return !p.Single() && (p.area == Integral || p.area == weightedMean && !p.Apart)
+}
+
+// Totals reports whether a result would be wrong if one device's points were divided among several series.
+func (p *Plan) Totals() bool {
+	return p.DrawsLines() || p.area == Increase || slices.Contains(p.Reducers, Reducer{Op: weightedMean})
+}
+
+// Merges reports whether such a result adds up several series.
+func (p *Plan) Merges() bool { return p.Totals() && !p.Apart && !p.FindsCuts() }
+
+// LineHold returns the hold that limits the lines of a field with some stored hold, or zero if none does.
+// A counter goes on counting through an outage, so its rises have none.
+func (p *Plan) LineHold(stored int64) int64 {
+	if hold := cmp.Or(p.Hold, stored); hold != cluster.HoldForever && !p.rises() {
+		return hold
+	}
+	return 0
+}
 
 // Settles reports whether it pays to know which groups have one series.
 func (p *Plan) Settles() bool { return p.settles }

@@ -21,7 +21,7 @@ func (c *Collector) Table(out *chart.Aggregates) error {
 	if p.Stored() && p.Functions == out.Functions {
 		m.take = func(r *sheetReader, before int64) { r.copyRounded(out, before) }
 	}
-	return c.drain(m, func(whole *cell, _ int64) {
+	return c.drain(m, func(whole *cell) {
 		whole.tidy(p)
 		out.T = append(out.T, max(whole.T, start))
 		for i, f := range p.functions {

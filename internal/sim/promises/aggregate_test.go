@@ -47,12 +47,12 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 		labels = append(labels, label)
 	}
 	req := fold.Request{Scope: of.Scope, Spec: awkward.Fold(r.World.Rand, of.Windows, labels, fields, value)}
+	req.Spec = awkward.WithinBudget(req.Spec, whole, req.Start, req.End)
 	err := r.compareFold(m, req, whole)
-	if cluster.Is(err, cluster.BadRequest) { // its series may take turns, so they are compared alone, and as separate devices
+	if cluster.Is(err, cluster.BadRequest) { // its series are not known to be separate devices, so they are compared alone
 		r.Counts["folds refused"]++
-		apart, separate := req, req
-		apart.Apart, apart.By, separate.Separate = true, nil, true
-		return r.compareFold(m, apart, whole) == nil && r.compareFold(m, separate, whole) == nil
+		req.Apart, req.By = true, nil
+		return r.compareFold(m, req, whole) == nil
 	}
 	if err == nil {
 		r.Counts["folds checked"]++
@@ -63,17 +63,18 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 // compareFold fails the run at a wrong answer or a wrong refusal, and returns the request's error.
 func (r *rig) compareFold(m *sim.Machine, req fold.Request, whole []fold.Series) error {
 	return r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
-		want, refusal := awkward.FoldRange(req.Spec, whole, req.Start, req.End)
+		want, failure := awkward.FoldRange(req.Spec, whole, req.Start, req.End)
+		refused := awkward.IsRefused(req.Spec, (*cluster.Metadata)(nil).LabelsOfDevices(), whole, req.Start, req.End)
 		got, err := n.Query.Fold(ctx, &req)
-		if cluster.Is(err, cluster.BadRequest) && (refusal == nil || req.Separate || !awkward.MayRefuse(req.Spec, whole, req.Start, req.End)) {
+		if cluster.Is(err, cluster.BadRequest) && !refused {
 			r.World.Failf("the fold %+v was refused: %v", req, err)
 		}
 		if err != nil {
 			return err
 		}
 		defer got.Release()
-		if refusal != nil || !awkward.SameRows(got.Rows, want) {
-			r.World.Failf("the fold %+v is\n%v, but in one place\n%v, %v", req, got.Rows, want, refusal)
+		if refused || failure != nil || !awkward.SameRows(got.Rows, want) {
+			r.World.Failf("the fold %+v is\n%v, but in one place\n%v, %v", req, got.Rows, want, failure)
 		}
 		return nil
 	})

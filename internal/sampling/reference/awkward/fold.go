@@ -1,9 +1,7 @@
 package awkward
 
 import (
-	"errors"
 	"math"
-	"math/big"
 	"math/rand/v2"
 	"slices"
 
@@ -57,64 +55,8 @@ func SameRows(a, b []fold.Row) bool {
 	})
 }
 
-// FoldRange folds a range of whole series in one place. As in a cluster, their other points may settle a fold.Doubt.
-// That rule is written anew here, group by group, but without its limit of a million points.
+// FoldRange folds the points of a range in one place.
 func FoldRange(spec fold.Spec, all []fold.Series, start, end int64) ([]fold.Row, error) {
-	rows, err := FoldClipped(spec, all, start, end)
-	if !isDoubt(err) {
-		return rows, err
-	}
-	groupOf, sharingLabels := groupsOf(spec), map[string][]fold.Series{}
-	var groups []series.Series
-	for _, s := range all {
-		group := groupOf(s.Series)
-		sharingLabels[group.Device] = append(sharingLabels[group.Device], s)
-		if len(spec.Fields) == 0 || slices.Contains(spec.Fields, s.Name) {
-			groups = append(groups, group)
-		}
-	}
-	slices.SortFunc(groups, series.Compare)
-	for _, group := range slices.Compact(groups) {
-		one := spec
-		one.Fields = []string{group.Name}
-		if err := judgeGroup(one, sharingLabels[group.Device], start, end); err != nil {
-			return nil, err
-		}
-	}
-	spec.Separate = true
-	return FoldClipped(spec, all, start, end)
-}
-
-// judgeGroup returns the doubt of a range, unless one of three around it has none. Each is 33 times as long as the last.
-func judgeGroup(spec fold.Spec, all []fold.Series, start, end int64) error {
-	spec.Windows = chart.Windows{}
-	_, doubt := FoldClipped(spec, all, start, end)
-	if !isDoubt(doubt) {
-		return doubt
-	}
-	from, to := big.NewInt(start), big.NewInt(end)
-	for range 3 {
-		more := new(big.Int).Sub(to, from)
-		more.Mul(more, big.NewInt(16))
-		if _, err := FoldClipped(spec, all, nearestTime(from.Sub(from, more)), nearestTime(to.Add(to, more))); !isDoubt(err) {
-			return err
-		}
-	}
-	return doubt
-}
-
-func nearestTime(t *big.Int) int64 {
-	switch {
-	case t.IsInt64():
-		return t.Int64()
-	case t.Sign() < 0:
-		return math.MinInt64
-	}
-	return math.MaxInt64
-}
-
-// FoldClipped folds the points of a range, and looks at no others.
-func FoldClipped(spec fold.Spec, all []fold.Series, start, end int64) ([]fold.Row, error) {
 	plan, err := fold.NewPlan(&spec)
 	if err != nil {
 		return nil, err
@@ -126,29 +68,47 @@ func FoldClipped(spec fold.Spec, all []fold.Series, start, end int64) ([]fold.Ro
 	return fold.Local(plan, clipped)
 }
 
-func isDoubt(err error) bool {
-	_, is := errors.AsType[*fold.Doubt](err)
-	return is
+// WithinBudget replaces an integral with a mean of the same lines, if those pass through very many windows.
+func WithinBudget(spec fold.Spec, all []fold.Series, start, end int64) fold.Spec {
+	const mostWindows = 20_000
+	first, last := end, start
+	for _, s := range all {
+		if len(s.T) > 0 {
+			first, last = min(first, s.T[0]), max(last, s.T[len(s.T)-1])
+		}
+	}
+	if first, last = max(first, start), min(last, end); first >= last || spec.Touched(first, last, mostWindows) < mostWindows {
+		return spec
+	}
+	spec.Reducers = slices.Clone(spec.Reducers)
+	for i, r := range spec.Reducers {
+		if r.Op == fold.Integral {
+			spec.Reducers[i] = fold.Reducer{Op: "time_weighted_mean"}
+		}
+	}
+	return spec
 }
 
-func groupsOf(spec fold.Spec) func(series.Series) series.Series {
-	return chart.Reduction{Keep: spec.By, Others: chart.DropOthers}.Reducer()
-}
-
-// MayRefuse reports whether a fold of a range may be refused because its series could take turns. It owes nothing to the
-// code that decides that: the fold must draw lines, and without a condition two series of a group must differ in their times.
-func MayRefuse(spec fold.Spec, all []fold.Series, start, end int64) bool {
-	if spec.Apart || !slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool { return r.Op == fold.Integral || r.Op == "time_weighted_mean" }) {
+// IsRefused reports whether the labels that name devices forbid a fold of a range. all has every series of its names.
+func IsRefused(spec fold.Spec, labels []string, all []fold.Series, start, end int64) bool {
+	isTotal := func(r fold.Reducer) bool {
+		return r.Op == fold.Integral || r.Op == fold.Increase || r.Op == "time_weighted_mean"
+	}
+	if spec.Apart || !slices.ContainsFunc(spec.Reducers, isTotal) {
 		return false
 	}
-	groupOf, first := groupsOf(spec), map[series.Series][]int64{}
+	groupOf := chart.Reduction{Keep: spec.By, Others: chart.DropOthers}.Reducer()
+	var seen []series.Series
 	for _, s := range all {
-		t, _ := reference.Clip(s.T, s.V, start, end)
-		if group := groupOf(s.Series); len(first[group]) == 0 {
-			first[group] = t
-		} else if len(t) > 0 && (len(spec.Where) > 0 || !slices.Equal(first[group], t)) {
-			return true
+		if t, _ := reference.Clip(s.T, s.V, start, end); len(t) == 0 || len(spec.Fields) > 0 && !slices.Contains(spec.Fields, s.Name) {
+			continue
 		}
+		for _, other := range seen {
+			if reference.Twins(labels, s.Series, other) || groupOf(s.Series) == groupOf(other) && !reference.SeparateDevices(labels, s.Series, other) {
+				return true
+			}
+		}
+		seen = append(seen, s.Series)
 	}
 	return false
 }

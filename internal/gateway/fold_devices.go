@@ -1,0 +1,195 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/scan"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/fold"
+)
+
+// summand is a series whose line counts in a total.
+type summand struct {
+	series.Series
+	stored  []series.Series          // that give it its points: itself, or a formula's inputs
+	limited bool                     // by a hold
+	brings  func(series.Series) bool // the selectors that brought it; nil if it was asked for by name
+}
+
+// checkStored checks a total's stored series before any point is read, and returns them. Which hold a value is known only later.
+func (f *folding) checkStored(ctx context.Context) ([]summand, error) {
+	if !f.plan.Totals() || f.plan.Previous {
+		return nil, nil
+	}
+	listed, err := f.listSummands(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return listed, f.checkDevices(ctx, listed)
+}
+
+// checkScanned checks the other series of a total, beside those that were listed.
+func (f *folding) checkScanned(ctx context.Context, listed []summand) error {
+	if !f.plan.Totals() || f.scan == nil {
+		return nil
+	}
+	scope, all := f.q.scope, listed
+	selected, brings := scan.Matcher(scope.Selectors, nil), scan.Matcher(scope.Selectors, scope.Exact)
+	bringsInput := map[*scan.Item]func(series.Series) bool{}
+	for i, l := range f.scan.lines {
+		if !f.scan.gave[i] || !l.IsDerived() && !f.plan.Previous {
+			continue
+		}
+		one := summand{Series: l.Series, stored: l.OwnInputs(), limited: f.scan.lineHold(l) > 0}
+		if l.IsDerived() {
+			if bringsInput[l.Item] == nil {
+				bringsInput[l.Item] = l.Item.DeviceMatcher()
+			}
+			one.brings = bringsInput[l.Item]
+		} else if selected(l.Series) {
+			one.brings = brings
+		}
+		all = append(all, one)
+	}
+	if len(all) == len(listed) {
+		return nil
+	}
+	return f.checkDevices(ctx, all)
+}
+
+// listSummands finds the stored series that have points in the range, and tells the plan their holds.
+func (f *folding) listSummands(ctx context.Context) (all []summand, err error) {
+	scope := f.q.scope
+	var found []series.Series
+	if len(scope.Selectors) > 0 {
+		found, err = f.q.listNumbers(ctx, scope.Selectors, scope.Start)
+	}
+	selected := scan.Matcher(scope.Selectors, nil)
+	brings := scan.Matcher(scope.Selectors, scope.Exact)
+	f.plan.Holds = map[string]int64{}
+	for _, s := range wire.SortedSet(append(found, scope.Exact...)) {
+		if !f.plan.Folds(s.Name) {
+			continue
+		}
+		hold := f.plan.LineHold(f.q.metadata.Field(s.Name).Hold)
+		if hold > 0 {
+			f.plan.Holds[s.Name] = hold
+		}
+		one := summand{Series: s, stored: []series.Series{s}, limited: hold > 0}
+		if selected(s) {
+			one.brings = brings
+		}
+		all = append(all, one)
+	}
+	return all, err
+}
+
+// listNumbers returns the series of numbers that have a point from a time up to the range's end.
+func (q *query) listNumbers(ctx context.Context, selectors []string, first int64) ([]series.Series, error) {
+	return q.listBetween(ctx, selectors, first, q.spec.Last(), series.OnlyNumbers, chart.Reduction{}, math.MaxInt32)
+}
+
+// checkDevices refuses a total that could count one device twice, or whose lines could cross the time of another series.
+func (f *folding) checkDevices(ctx context.Context, all []summand) error {
+	p, groupOf := f.plan, f.plan.Grouper()
+	labels := fold.DeviceLabels(f.q.metadata.LabelsOfDevices())
+	names := make([]series.Series, len(all))
+	var exposed []series.Series
+	for i, s := range all {
+		names[i] = s.Series
+		if f.mayCrossTwin(s) && labels.Name(s.Device) {
+			exposed = append(exposed, s.stored...)
+		}
+	}
+	if p.Merges() {
+		if err := labels.CheckGroups(names, groupOf); err != nil {
+			return err
+		}
+	}
+	if len(exposed) == 0 {
+		return nil
+	}
+	first := f.q.scope.Start
+	if p.Previous { // a twin's earlier point would have ended the value that is carried in
+		first = math.MinInt64
+	}
+	candidates, err := f.q.listNumbers(ctx, []string{twinSelector(labels, exposed)}, first)
+	if err != nil {
+		return err
+	}
+	twins := labels.TwinsAmong(candidates)
+	for _, s := range all {
+		for i := 0; i < len(s.stored) && f.mayCrossTwin(s); i++ {
+			if err := twins.Check(s.stored[i], f.partedFrom(s, groupOf)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ungrouped reports whether the request asks about each series as it is, so that only a selector can part twins.
+func (f *folding) ungrouped() bool { return f.plan.Apart && !f.plan.Each }
+
+func (f *folding) mayCrossTwin(s summand) bool {
+	return !s.limited && (s.brings != nil || !f.ungrouped())
+}
+
+// partedFrom returns a function that reports whether a condition or the grouping has parted a series from a stored twin.
+func (f *folding) partedFrom(s summand, groupOf func(series.Series) series.Series) func(series.Series) bool {
+	return func(twin series.Series) bool {
+		switch {
+		case s.brings == nil || !s.brings(twin):
+			return true
+		case f.ungrouped():
+			return false
+		case groupOf(series.Series{Name: s.Name, Device: twin.Device}) != groupOf(s.Series):
+			return true
+		}
+		// Two twins in one total have been refused, so this one gave nothing. Either no value of it holds, or a condition left it out.
+		return f.plan.Merges() && !f.plan.Previous
+	}
+}
+
+// twinSelector returns one that brings at least the twins of some series. It lists their values as far as a selector has room.
+func twinSelector(labels fold.DeviceLabels, of []series.Series) string {
+	const mostBytes = selector.MaxSelectorBytes / 4
+	var matchers []string
+	room := selector.MaxSelectorBytes - len("{}")
+	for _, label := range slices.Concat([]string{series.NameLabel, series.MeasurementLabel}, labels) {
+		values := map[string]bool{}
+		for _, s := range of {
+			values[s.ValueOf(label)] = true
+		}
+		if label == series.MeasurementLabel && (values[""] || values[series.Unnamed]) {
+			values[""], values[series.Unnamed] = true, true
+		}
+		var patterns []string
+		for _, value := range slices.Sorted(maps.Keys(values)) {
+			patterns = append(patterns, regexp.QuoteMeta(value))
+		}
+		matcher := series.QuoteLabel(label) + "=~" + series.Quote(strings.Join(patterns, "|"))
+		if len(matcher) < min(room, mostBytes) && len(matchers) < selector.MaxMatchers/2 {
+			matchers, room = append(matchers, matcher), room-len(matcher)-len(",")
+		}
+	}
+	return "{" + strings.Join(matchers, ",") + "}"
+}
+
+// checkLinesCanBeCut refuses what a node of release 0.6.1 would get wrong, as it draws a line from each point to the next.
+func checkLinesCanBeCut(p *fold.Plan) error {
+	if p.Uncut && p.DrawsLines() && (len(p.Where) > 0 || p.Hold > 0 && p.Hold != cluster.HoldForever) {
+		return cluster.Errorf(cluster.BadRequest, "an integral with a condition on values, and a time_weighted_mean of lines with a hold, "+
+			"need cluster version %d: finish the upgrade first", cluster.Version7)
+	}
+	return nil
+}
