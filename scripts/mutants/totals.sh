@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Totals of separate devices, and where lines are cut.
 mutant totals-merged gateway/fold_devices.go 'if p.Merges() {' 'if false {' ./internal/gateway -run MergedOrParted
 mutant totals-twins gateway/fold_devices.go 'if len(exposed) == 0 {' 'if len(exposed) >= 0 {' ./internal/gateway -run MergedOrParted
