@@ -55,7 +55,7 @@ type AggregateRequest struct {
 	// Previous has each point's value hold until the next, and needs a Start and an End. TimeWeightedMean is then that of the held
 	// value, and a window comes if a value holds in it. Where its Count is zero, so are its functions of points.
 	Previous bool
-	Hold     time.Duration // the longest that a value holds, with Previous or Bins; see Forever
+	Hold     time.Duration // the longest that a value holds, with Previous, Bins or TimeWeightedMean; see Forever
 	Bins     Bins          // in place of windows
 }
 

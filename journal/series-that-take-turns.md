@@ -1,5 +1,7 @@
 # Series that take turns
 
+This is the design of release 0.6.1, whose code and tests are at that release's commit. [Labels](totals-by-labels.md) have replaced it.
+
 **Problem.** A group's integral is the sum of its series' integrals, because InfluxDB's one zigzag through all of a farm's turbines is useless. But a turbine whose tag `mode` changes every two hours is two series, and each one's line crosses the other's hours:
 36,787 kWh for 19,200. Nothing states which tags name a device. The verdict must also be the same however the points are divided into slices.
 

@@ -27,7 +27,7 @@ type aggregateCommand struct {
 	Functions []client.Function `enum:"count,sum,mean,min,max,first,last,time_weighted_mean,increase,coverage,p5,p10,p25,median,p75,p90,p95" default:"count,mean,min,max,last" help:"Any of ${enum}."`
 	Each      client.Function   `placeholder:"FUNCTION" env:"-" help:"First reduce each series to this for every window. The functions then go across the series that are merged."`
 	Held      bool              `env:"-" help:"Have each value hold until the next point, so that time_weighted_mean is that of the held value, and coverage the share of the time in which one holds. Needs --start and --end."`
-	Hold      holdFlag          `placeholder:"DURATION" env:"-" help:"The longest that a value holds, or forever, with --held or --bins-of (default: its field's stored hold)."`
+	Hold      holdFlag          `placeholder:"DURATION" env:"-" help:"The longest that a value holds, or forever, with --held, --bins-of or time_weighted_mean (default: its field's stored hold)."`
 	BinsOf    string            `placeholder:"FIELD" and:"bins" env:"-" help:"Group the points by this field of their device, and not by time."`
 	BinWidth  float64           `placeholder:"WIDTH" and:"bins" env:"-" help:"Bin N has the values of that field from N times this on."`
 	Format    string            `short:"f" enum:"table,csv,json,arrow" default:"table" env:"-" help:"table, csv, json or arrow."`

@@ -21,6 +21,7 @@ import (
 type summand struct {
 	series.Series
 	stored  []series.Series          // that give it its points: itself, or a formula's inputs
+	formula *scan.Item               // nil for a stored series
 	limited bool                     // by a hold
 	brings  func(series.Series) bool // the selectors that brought it; nil if it was asked for by name
 }
@@ -54,7 +55,7 @@ func (f *folding) checkScanned(ctx context.Context, listed []summand) error {
 			if bringsInput[l.Item] == nil {
 				bringsInput[l.Item] = l.Item.DeviceMatcher()
 			}
-			one.brings = bringsInput[l.Item]
+			one.formula, one.brings = l.Item, bringsInput[l.Item]
 		} else if selected(l.Series) {
 			one.brings = brings
 		}
@@ -126,12 +127,26 @@ func (f *folding) checkDevices(ctx context.Context, all []summand) error {
 	if err != nil {
 		return err
 	}
-	twins := labels.TwinsAmong(candidates)
+	return f.checkTwins(all, labels.TwinsAmong(candidates))
+}
+
+// checkTwins looks at each set of twins once. If one of them has been parted from no other, they are all together.
+func (f *folding) checkTwins(all []summand, twins *fold.Twins) error {
+	type set struct {
+		formula *scan.Item
+		key     string
+	}
+	groupOf, together := f.plan.Grouper(), map[set]bool{}
 	for _, s := range all {
 		for i := 0; i < len(s.stored) && f.mayCrossTwin(s); i++ {
+			of := set{s.formula, twins.KeyOf(s.stored[i])}
+			if together[of] {
+				continue
+			}
 			if err := twins.Check(s.stored[i], f.partedFrom(s, groupOf)); err != nil {
 				return err
 			}
+			together[of] = true
 		}
 	}
 	return nil

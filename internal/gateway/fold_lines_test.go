@@ -254,6 +254,23 @@ func TestALargeFleetGetsItsTotalWhateverItsClocks(t *testing.T) {
 	})
 }
 
+// They are all twins, and to compare every two would take minutes.
+func TestManySensorsOfOneSiteEachGetTheirOwnIncrease(t *testing.T) {
+	const sensors = 40_000
+	w := newWorld(1, 3, 4)
+	for i := range sensors {
+		s := w.add("energy", []int64{1, 2}, []float64{5, 7}, func(int) int { return -1 }, nil)
+		s.view.Series = withLabels("energy", "site", "north", "sensor", strconv.Itoa(i))
+	}
+	w.run(t, func() {
+		req := integralOf("energy")
+		req.Reducers, req.Apart = []fold.Reducer{{Op: fold.Increase}}, true
+		if rows, err := w.nodes[0].foldRows(req); err != nil || len(rows) != sensors || rows[0].Columns[0][0].V != 2 {
+			w.Failf("got %d rows, %v", len(rows), err)
+		}
+	})
+}
+
 func TestUntilTheVersionRisesAnIntegralIsCutAtEdgesAndTakesNoCondition(t *testing.T) {
 	w := newWorld(1, 3, 2)
 	w.topo.ClusterVersion = cluster.Version6

@@ -130,7 +130,7 @@ func (labels DeviceLabels) TwinsAmong(all []series.Series) *Twins {
 	t := &Twins{labels, map[string][]series.Series{}}
 	for _, s := range all {
 		if labels.Name(s.Device) {
-			key := t.keyOf(s)
+			key := t.KeyOf(s)
 			t.byKey[key] = append(t.byKey[key], s)
 		}
 	}
@@ -147,7 +147,8 @@ func (labels DeviceLabels) Name(d series.Device) bool {
 	return false
 }
 
-func (t *Twins) keyOf(s series.Series) string {
+// KeyOf returns what a series shares with its twins, and with no other.
+func (t *Twins) KeyOf(s series.Series) string {
 	return strings.Join(append(t.labels.valuesOf(s.Device), s.Name, tableOf(s.Device)), "\xff")
 }
 
@@ -161,7 +162,7 @@ func tableOf(d series.Device) string {
 
 // Check refuses the total of a series that has been parted from a twin.
 func (t *Twins) Check(s series.Series, parted func(twin series.Series) bool) error {
-	for _, twin := range t.byKey[t.keyOf(s)] {
+	for _, twin := range t.byKey[t.KeyOf(s)] {
 		if twin != s && parted(twin) {
 			return refuseTotal(s, twin, "The line of the first would cross the time of the second",
 				"For one device, an integral or a mean can have its lines limited: shardline field set "+
