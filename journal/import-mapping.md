@@ -64,7 +64,7 @@ We then turned each of the larger guesses into one refusal, and ran the tests. T
 | Every time of an extreme | 45 | 28 | `Gust,Gust time` |
 | Headings in two rows | 45 | 2 | Turbines merged over their sensors |
 
-Together they would save about 6%, and each is a form that [the manual](../docs/reference/import.md#what-needs-no-flag) reads without a flag. A much smaller importer has to read fewer formats or guess less.
+Together they would save about 6%, and each is a form that [the manual](../docs/reference/import.md#times) reads without a flag. A much smaller importer has to read fewer formats or guess less.
 
 ### What the lines are for
 

@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
 	"github.com/shardline/shardline/client"
@@ -30,6 +31,7 @@ type importCommand struct {
 	Replace      bool   `env:"-" help:"Put each series in place of the stored points from its first time in the file to its last. It needs the admin token."`
 	Yes          bool   `env:"-" help:"With --replace: go ahead. Without this the stored points are only counted."`
 	AcrossGaps   bool   `env:"-" help:"With --replace: also delete the stored points up to a time that lies far from the others, which could be a slip."`
+	CutTimes     bool   `env:"-" help:"With --replace: the file's times were cut to microseconds, so also replace the rest of each series' last one."`
 	Mapping      string `type:"existingfile" env:"-" placeholder:"FILE" help:"Read the files as this mapping says, and guess nothing."`
 	PrintMapping bool   `env:"-" help:"Check one file without a cluster, and print its mapping as JSON, to edit and pass to --mapping."`
 	Format       string `enum:",csv,xlsx,line-protocol,parquet,arrow" default:"" env:"-" help:"csv, xlsx, line-protocol, parquet or arrow (default: from the content)."`
@@ -45,6 +47,8 @@ type importCommand struct {
 	Label        map[string]string `group:"Series" mapsep:"none" placeholder:"NAME=VALUE" help:"A label for every series. Repeatable."`
 	DB           string            `group:"Series" name:"db" placeholder:"NAME" help:"The label _db, which is Grafana's database. NAME/POLICY adds _rp."`
 
+	DefaultPolicy []string `group:"Series" sep:"none" placeholder:"[DB/]POLICY" help:"The retention policy of a dump that senders write to without naming it. It gets no _rp. Repeatable."`
+
 	TimeColumn   []string `group:"Times" sep:"none" placeholder:"NAME" help:"The column of times (default: the one that holds them). Repeat it for a time in parts, largest first."`
 	Timezone     zoneFlag `group:"Times" placeholder:"ZONE" help:"The zone of times that name none, such as Europe/Berlin or +01:00 (default: UTC)."`
 	DayFirst     bool     `group:"Times" xor:"order" help:"01/02/2024 is in February."`
@@ -58,15 +62,16 @@ type importCommand struct {
 	Sheet       string `group:"Text" placeholder:"NAME" help:"The sheet of a workbook (default: the only one with numbers)."`
 	Delimiter   string `group:"Text" placeholder:"CHAR" help:"What separates cells: one character, or tab."`
 	Decimal     string `group:"Text" enum:",point,comma" default:"" placeholder:"MARK" help:"The decimal mark: point or comma."`
-	HeadingLine uint16 `group:"Text" xor:"headings" placeholder:"N" help:"The line that holds the headings."`
+	HeadingLine string `group:"Text" xor:"headings" placeholder:"N[,M]" help:"The line that holds the headings, or two lines to join."`
 	NoHeadings  bool   `group:"Text" xor:"headings" help:"No line holds headings."`
 	RaggedRows  bool   `group:"Text" help:"A row of another width only has fewer or more empty cells at its end."`
+	Escape      string `group:"Text" enum:",backslash,none" default:"" placeholder:"HOW" help:"What escapes a quote inside quotes, besides another: backslash or none."`
 	Encoding    string `group:"Text" placeholder:"NAME" help:"Such as windows-1252 (default: UTF-8, or what a byte-order mark says)."`
 }
 
 func (*importCommand) Help() string {
 	return `Each column of numbers or words becomes a series named by its heading. The whole file is checked before anything is stored, and
-if it can be read in two ways the import stops and names the flag to pass. The exit status is 0 only if every number and text is
+if it can be read in two ways the import stops, lists its doubts and prints a command that settles them. The exit status is 0 only if every number and text is
 now stored. Running it again, also after an interruption, is safe.
 
 Examples:
@@ -81,7 +86,7 @@ Examples:
 func (c *importCommand) options() (guess.Options, error) {
 	opts := guess.Options{
 		Format: reader.Format(c.Format), NameColumn: c.NameColumn, Marks: mapping.Marks(c.Marks),
-		Sheet: c.Sheet, Encoding: c.Encoding, HeadingLine: int(c.HeadingLine), Decimal: mapping.Decimal(c.Decimal),
+		Sheet: c.Sheet, Encoding: c.Encoding, Escape: reader.Escape(c.Escape), Decimal: mapping.Decimal(c.Decimal),
 		TimeColumns: c.TimeColumn, TagColumns: c.TagColumn, SkipColumns: c.SkipColumn, SkipTagCheck: c.SkipTagCheck,
 		Zone: c.Timezone.zone, RepeatedHour: mapping.RepeatedHour(c.RepeatedHour), SpanStart: c.SpanStart, Epoch: c.Epoch, TimeLayout: c.TimeFormat,
 		ValueColumns: c.ValueColumn, EmptyTag: mapping.EmptyTag(c.EmptyTag), DecimalHours: c.DecimalHours, NoHeadings: c.NoHeadings, RaggedRows: c.RaggedRows,
@@ -105,13 +110,19 @@ func (c *importCommand) options() (guess.Options, error) {
 
 // stated returns all that the flags say about each file.
 func (c *importCommand) stated() (f importer.File, err error) {
-	f = importer.File{Stdin: os.Stdin, Database: c.DB, Replace: c.Replace, Confirmed: c.Yes, AcrossGaps: c.AcrossGaps}
+	f = importer.File{Stdin: os.Stdin, Database: c.DB, Replace: c.Replace, Confirmed: c.Yes, AcrossGaps: c.AcrossGaps, CutTimes: c.CutTimes}
+	f.DefaultPolicies = c.DefaultPolicy
 	if c.Yes && !c.Replace {
 		return f, errors.New("--yes confirms --replace, which is missing")
 	} else if c.AcrossGaps && !c.Replace {
 		return f, errors.New("--across-gaps applies to --replace, which is missing")
+	} else if c.CutTimes && !c.Replace {
+		return f, errors.New("--cut-times applies to --replace, which is missing")
 	}
 	if f.Options, err = c.options(); err != nil {
+		return f, err
+	}
+	if err := f.SetHeadingLines(cmp.Or(c.HeadingLine, "0")); err != nil {
 		return f, err
 	}
 	if c.Mapping != "" && !reflect.ValueOf(f.Options).IsZero() {
@@ -153,12 +164,12 @@ func (c *importCommand) printMapping(ctx context.Context, f importer.File) error
 	return nil
 }
 
-func (c *importCommand) Run(ctx context.Context) error {
+func (c *importCommand) Run(ctx context.Context, cli *kong.Context) error {
 	file, err := c.stated()
 	if err != nil {
 		return err
 	} else if c.PrintMapping {
-		return c.printMapping(ctx, file)
+		return c.withCommand(cli, c.Files[0], c.printMapping(ctx, file))
 	}
 	var cluster *client.Client
 	if admin := os.Getenv("SHARDLINE_ADMIN_TOKEN"); c.Replace && admin != "" && c.Token == cmp.Or(os.Getenv("SHARDLINE_WRITE_TOKEN"), os.Getenv("SHARDLINE_READ_TOKEN")) {
@@ -174,7 +185,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 	var failures []error
 	for _, path := range c.Files {
 		if err := c.importFile(ctx, cluster, path, file); err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", path, err))
+			failures = append(failures, fmt.Errorf("%s: %w", path, c.withCommand(cli, path, err)))
 			if _, refused := errors.AsType[*client.Error](err); refused || ctx.Err() != nil {
 				break
 			}

@@ -13,3 +13,5 @@ State: fixed
 **Tests.** `TestTheCodeOfOneDeviceAndTheWordOfAnotherStayApart` and `TestACodeAndItsWordShareTheirHeading`, seen to fail.
 
 **Cost.** A status as a code and as a word under one heading needs a mapping. 0.6.0 loads it.
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

@@ -1,6 +1,6 @@
 # Import overlooks the title `ignoredst=1` and the folder `ns:turbine=T1`
 
-State: open
+State: fixed
 
 **Found by** a model, and shown on a real cluster.
 
@@ -10,6 +10,6 @@ Files in `ns:turbine=T1` and `ns:turbine=T2`, imported one after the other, go t
 **Cause.** The check of titles knows `dst` only as a word of its own, so the fix of [ignored_summer_time_taken_for_kept](ignored_summer_time_taken_for_kept.md) missed this one.
 Such a folder was refused until the fix of [subfolder_hides_partition](subfolder_hides_partition.md), which takes a name with a colon or a comma before its `=` for a mounted share.
 
-**Fix.** None. Both were found too late for one to be tried in 0.6.1. The fix for subfolders stays, since its bug merged devices in the same way, in paths as plain as `turbine=T1/2024_03`.
+**Fix.** Beside a zone with summer time, any setting that is on or off [makes import ask](../import-asks.md#zones). So does any folder with `=`, but for the calendar's and the whole name of a mounted share.
 
-**Tests.** `TestASettingOfSummerTimeInOneWordIsHeeded` and `TestAPartitionWithAColonMergesNoDevices` are expected to fail.
+**Tests.** `TestASettingOfSummerTimeInOneWordIsHeeded`, `TestAnUnknownSwitchBesideAZoneWithSummerTimeIsAskedAbout` and `TestALabelThatPartitionsAnyTableIsAskedFor`.

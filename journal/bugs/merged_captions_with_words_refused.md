@@ -1,6 +1,6 @@
 # Sound files with two rows of headings are refused
 
-State: open
+State: fixed
 
 **Found by** a tester of fixes, a model.
 
@@ -20,6 +20,6 @@ The error's other advice for the third, `--heading-line 1`, gives names such as 
 **Cause.** The fix of [worded_state_renames_neighbours](worded_state_renames_neighbours.md) refuses a file whose headings and whose columns of numbers suggest different names.
 By the code, captions that fill under half of the headed columns count for nothing, two of `Flag` make the row of units win, and a `state` is expected to hold words.
 
-**Fix.** None. The first four were found too late for one to be tried in 0.6.1, and the last was a known cost of that fix. It stays, since its bug was worse: points under wrong names, with no error.
+**Fix.** [Names](../import-asks.md#names) follow from the rows above the data alone, so there is no second reading to disagree with. All five load, the last as `T1 p`.
 
-**Tests.** `TestSoundFilesThatTheLastReleaseLoadsAreNotRefused` is expected to fail for each file.
+**Tests.** `TestAnOutageRenamesNoColumn` has each, with every pattern of outages.

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** That is [undone](twins_take_words_of_a_title.md).
 
 **Tests.** `TestATagOfNumbersTakesNoCaptionOfItsNeighbours`, seen to fail.
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

@@ -1,6 +1,6 @@
 # An outage changes which row passes for the headings
 
-State: open
+State: fixed
 
 **Found by** the model that fixed [worded_state_renames_neighbours](worded_state_renames_neighbours.md), in a trial of random layouts.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** A row must head half of the columns, and one without a heading there is a column only if it has numbers. If no row heads the time, a sparse row of units can win in the same way.
 
-**Fix.** None. Counting empty columns that have no heading would get the tables refused that a spreadsheet pads to the width of their title.
+**Fix.** [Names](../import-asks.md#names) follow from the rows above the data alone.
 
-**Tests.** `TestAnEmptyColumnWithoutAHeadingRenamesNoOther` is expected to fail.
+**Tests.** `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone`.

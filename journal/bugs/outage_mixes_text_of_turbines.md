@@ -13,3 +13,5 @@ State: fixed
 **Tests.** `TestAnOutageRenamesNoColumn`, and `TestANameThatHangsOnAnEmptyColumnIsAskedFor`, seen to fail.
 
 **Cost.** Such a file needs a mapping. [One case was fixed later](twin_of_words_renames_lone_column.md).
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

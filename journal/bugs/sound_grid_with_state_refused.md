@@ -13,3 +13,5 @@ State: fixed
 **Tests.** `TestAStateInWordsIsNoOutage`, seen to fail.
 
 **Cost.** As in 0.6.0, names may differ between a file whose states are all words and one whose states are numbers.
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

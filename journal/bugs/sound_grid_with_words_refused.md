@@ -13,3 +13,5 @@ State: fixed
 **Tests.** `TestWordsUnderAnyHeadingAreNoOutage`, seen to fail.
 
 **Cost.** 0.6.0 stored those words as `Pump`. [Other sound files are now refused](merged_captions_with_words_refused.md).
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

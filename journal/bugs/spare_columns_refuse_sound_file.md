@@ -13,3 +13,5 @@ State: fixed
 **Tests.** `TestSpareColumnsAreNoOutage`, seen to fail.
 
 **Cost.** The same file is refused if its spare columns have numbers that would change a name.
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** Rows are joined only if the headings of numbers repeat. See [twins_take_words_of_a_title](twins_take_words_of_a_title.md).
 
 **Tests.** `TestACodeAndItsWordShareTheirHeading`.
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

@@ -13,3 +13,5 @@ State: fixed
 **Tests.** `TestWordsInPlaceOfATwinsNumbersRenameNoColumn`, seen to fail.
 
 **Cost.** Two columns of words under one heading, which the next row tells apart, may need `--heading-line`.
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

@@ -13,3 +13,5 @@ State: fixed
 **Tests.** `TestACodeAndItsWordShareTheirHeading` and `TestTwinsThatMayBeFlagsOrDevicesAreAskedAbout`, seen to fail.
 
 **Cost.** A file with a device out, or with flags under the headings of their sensors, may need a mapping. [Words in every twin](twin_of_words_renames_lone_column.md) and [a lone pair of codes](code_and_word_of_two_devices.md) were fixed later.
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

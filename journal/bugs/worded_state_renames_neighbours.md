@@ -15,3 +15,5 @@ State: fixed
 **Cost.** Where two sound files have the same headings and got different names, one now needs a flag or a mapping: `p,,w,` over `kW,flag,m/s,flag` with flags in words, or captions merged over `p,w,status` with a numeric status. [So do some more](merged_captions_with_words_refused.md). Text under a repeated heading takes its caption, as in `T2 state`. Text under a heading of its own still takes none.
 
 **Wrong guesses.** Storing under the names of the headings without refusing [renamed sound files](twins_take_words_of_a_title.md). A trial of 900 random layouts with random outages still renamed columns in two, which had no heading over the time, and more did where columns had no heading. [That is open](outage_changes_row_of_headings.md).
+
+That fix and its tests have since given way to [a rule for names](../import-asks.md#names), which `TestAnOutageRenamesNoColumn` and `TestNamesFollowFromTheRowsOfHeadingsAlone` check.

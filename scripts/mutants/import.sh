@@ -12,7 +12,6 @@ mutant import-mapping-data-line tools/importer/loader/check.go 'timed && t.holds
 mutant import-mapping-text tools/importer/loader/text.go '{t.texts, t.asides}' '{t.asides}' ./internal/tools/importer -run FitItsMapping
 mutant import-mapping-draft tools/importer/mapping/mapping.go 'm.Unsettled != ""' 'false' ./internal/tools/importer -run EditedMapping
 mutant import-export-sum tools/importer/loader/check.go 'c.sum != nil && c.sum.String() != t.file.Checksum' 'false' ./internal/tools/importer -run DamagedParquetExport
-mutant import-zone-words tools/importer/guess/zonetext.go 'return !harmlessWord.MatchString(word) })' 'return false })' ./internal/tools/importer -run OfTheZone
 mutant import-zone-columns tools/importer/guess/survey.go 'return s.checkZoneColumns(clocks)' 'return nil' ./internal/tools/importer -run OfTheZone
 mutant import-rivals tools/importer/guess/survey.go 's.observeRival(c, r, when)' '' ./internal/tools/importer -run OfTheTime
 mutant import-spellings tools/importer/guess/timeline.go 'tl.spellings.observe(&st, s, line)' '' ./internal/tools/importer -run OfTheTime
@@ -52,14 +51,25 @@ mutant import-merged-blanks tools/importer/loader/check.go 'c.checkBlanks(r)' 'n
 mutant import-padded-export tools/importer/guess/survey.go '!s.Mapping.IsPadded(r, s.time)' 'r != nil' ./internal/tools/importer -run PaddingIsNo
 mutant import-field-twice tools/importer/mapping/time.go 'parse.CheckLayout(t.Format), ' '' ./internal/tools/importer -run SpellsOut
 mutant import-spelled-offset tools/importer/mapping/clock.go 'c.spelled != ""' 'false' ./internal/tools/importer -run SpellsOut
-mutant import-no-summer tools/importer/guess/survey.go ', s.checkSummerTime(s.noSummer)' '' ./internal/tools/importer -run OverrulesNothing
 mutant import-one-season tools/importer/guess/zonetext.go '!cold || !warm' '!cold && !warm' ./internal/tools/importer -run OverrulesNothing
 mutant import-zone-names tools/importer/guess/zonecolumns.go 'clock.CheckName(when, r.Cell(c))' 'error(nil)' ./internal/tools/importer -run AgainstTheFlag
 mutant import-text-sheet tools/importer/reader/workbook.go 'len(cells) > 1 &&' 'false &&' ./internal/tools/importer -run SheetOfText
 mutant import-respelled tools/importer/guess/column.go 'c.spelled &&' 'false &&' ./internal/tools/importer -run TheirSpelling
-mutant import-unsettled-name tools/importer/guess/joined.go 'if len(differing) == 0 {' 'if len(differing) >= 0 {' ./internal/tools/importer -run HangsOnAnEmpty
 mutant import-offset-as-date tools/importer/parse/layout.go 'offsetAsDate.MatchString(shape)' 'false' ./internal/tools/importer -run NoMissingPart
-mutant import-season-remark tools/importer/guess/statedzone.go 'if caption &&' 'if false &&' ./internal/tools/importer -run AgainstTheHeading
-mutant import-unlike-twins tools/importer/guess/survey.go 'twins != nil && c.filled() > 0' 'false' ./internal/tools/importer -run FlagsOrDevices
 mutant import-folded-tags tools/importer/loader/blanks.go 'case c.Format == reader.Workbook:' 'case false:' ./internal/tools/importer -run FoldedButNotMerged
 mutant import-lone-blanks tools/importer/loader/check.go 'c.blanks.check(), ' '' ./internal/tools/importer -run TagsOfTwoFiles
+mutant import-zone-words tools/importer/guess/zonetext.go 'return !timeWord.MatchString(word) })' 'return false })' ./internal/tools/importer -run OfTheZone
+mutant import-whole-title tools/importer/guess/zonetext.go ' && titleGrammar.MatchString(tokens)' '' ./internal/tools/importer -run AnyOtherWord
+mutant import-whole-heading tools/importer/guess/zonetext.go ' && len(keep(words, isKnown)) == len(words)' ' && len(keep(words, isKnown)) >= 0' ./internal/tools/importer -run KeepsItsFraction
+mutant import-no-summer tools/importer/guess/statedzone.go 'changes && !s.fixed' 'changes' ./internal/tools/importer -run OverrulesNothing
+mutant import-switch tools/importer/guess/statedzone.go 'agrees = !changes' 'agrees = true' ./internal/tools/importer -run UnknownSwitch
+mutant import-joined tools/importer/guess/headings.go 'case !apart:' 'case true, !apart:' ./internal/tools/importer -run OutageRenamesNo
+mutant import-title-joined tools/importer/guess/headings.go 'case p.mayBeTitleOf(own, other):' 'case false:' ./internal/tools/importer -run JoinedOnlyByAFlag
+mutant import-listed-setting tools/importer/guess/layout.go '(p.NoHeadings || listed)' '(p.NoHeadings || listed && false)' ./internal/tools/importer -run SettingsWithLists
+mutant import-comment tools/importer/loader/breaks.go '!plainComment.MatchString(' 'false && plainComment.MatchString(' ./internal/tools/importer -run AskedAtOnce
+mutant import-all-doubts tools/importer/questions.go 'err = f.load(ctx, &loader.Job{Report: new(loader.Report)}, source)' '_, err = new(loader.Job), nil' ./internal/tools/importer -run AskedAtOnce
+mutant import-backslash tools/importer/reader/delimited.go 'd.escape == "" &&' 'false &&' ./internal/tools/importer -run Backslashes
+mutant import-durations tools/importer/reader/parquet.go 'if isDuration && isInteger(typ) {' 'if false {' ./internal/tools/importer -run InSeconds
+mutant import-opaque tools/importer/reader/parquet.go 'opaqueType(typ))' '"")' ./internal/tools/importer -run RefusedByName
+mutant import-default-policy tools/importer/loader/policies.go 'case slices.Contains(defaults, c.policy):' 'case false:' ./internal/tools/importer -run DefaultPolicy
+mutant import-cut-times tools/importer/loader/strays.go 'len(tails) == 0' 'true' ./internal/e2e -run CutTimes

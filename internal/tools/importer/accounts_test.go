@@ -133,8 +133,9 @@ func TestRowsHaveOneShape(t *testing.T) {
 		{name: "numbers as headings", content: ",10,20\n2024-01-01,1,2\n,20,10\n2024-01-02,2,1\n", message: "another table"},
 		{name: "numbered caption", content: "time,v\n" + first + "102,\n" + second, message: "several devices"},
 		{"settings alone", "Site,North\nLogger,A\n" + first + second, "--no-headings", Options{}, Options{NoHeadings: true}, "column_2" + twoDays[1:]},
-		{"format over the time", "Horodatage,v\nyyyy-mm-dd,kW\n" + first + second, "--heading-line", Options{}, Options{HeadingLine: 1}, twoDays},
+		{"format over the time", "Horodatage,v\nyyyy-mm-dd,Avg\n" + first + second, "--heading-line", Options{}, Options{HeadingLine: 1}, twoDays},
 	})
+	expect(t, "Horodatage,v\nyyyy-mm-dd,kW\n"+first+second, Options{}, twoDays)
 	for _, content := range []string{
 		"time,v\r2024-01-01,1\r2024-01-02,2\r\n", "time,v\r2024-01-01,1\r2024-01-02,2\n", "time\r,v\r\n2024-01-01\r,1\r\n2024-01-02\r,2\r\n",
 		"time,v,comment\n" + first + "2024-01-02,2,ok\n", "time,v\n" + first + "2024-01-02,2,\n", "time,v,\n" + first + second,
@@ -342,10 +343,10 @@ func TestAnIdleMachineIsNoDevice(t *testing.T) {
 
 func TestANameIsNoZone(t *testing.T) {
 	const table = "time,v\n2024-01-01,1\n2024-01-02,2\n"
-	for _, title := range []string{"TOA5,WET,CR300,1207,CR300.Std.10,CPU:MST.CR300,4410,EST", "Station:,WET", "Site: MST", "WET WELL 3", "Pump_IST log", "MST2"} {
+	for _, title := range []string{"TOA5,WET,CR300,1207,CR300.Std.10,CPU:MST.CR300,4410,EST", "Station:,WET", "Site: MST", "MST2"} {
 		expect(t, title+"\n"+table, Options{}, twoDays)
 	}
-	for _, title := range []string{"WET", "Station: North (CET)", "Wind data CET", "Site:,North,MST", "Site time: MST"} {
+	for _, title := range []string{"WET", "WET WELL 3", "Pump_IST log", "Station: North (CET)", "Wind data CET", "Site:,North,MST", "Site time: MST"} {
 		expect(t, title+"\n"+table, Options{}, "!--timezone")
 	}
 }

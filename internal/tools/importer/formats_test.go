@@ -203,7 +203,7 @@ m a=2 1700000000
 	for stated, database := range map[string]string{"": "farm", "other": "other"} {
 		f := newFakeCluster(t)
 		want := []string{"bucket=" + database + "&precision=s m a=1 1700000000", "bucket=" + database + "%2Fyear&precision=s m a=2 1700000000"}
-		f.file.Database = stated
+		f.file.Database, f.file.DefaultPolicies = stated, []string{"autogen"}
 		if _, err := f.load(t, export, Options{}); err != nil || !slices.Equal(f.lines, want) {
 			t.Errorf("sent %q; error %v", f.lines, err)
 		}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/guess"
 	"github.com/shardline/shardline/internal/tools/importer/loader"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
@@ -35,11 +36,14 @@ type File struct {
 	// Mapping, if set, has passed its Check and takes the place of all Options but Labels.
 	Mapping  *mapping.Mapping
 	Database string // DB or DB/POLICY, for tables and line protocol
-	Namesake string // another file of the same command that gives the same _measurement
+	// DefaultPolicies are the retention policies of a dump, each POLICY or DB/POLICY, that senders write to without naming them.
+	DefaultPolicies []string
+	Namesake        string // another file of the same command that gives the same _measurement
 
 	// Replace puts each series in place of the stored points from its first time to its last. Unless Confirmed, it only counts those.
 	// Only with AcrossGaps does it erase points up to a time that lies far from the others.
-	Replace, Confirmed, AcrossGaps bool
+	// With CutTimes, its last time stands for that whole microsecond.
+	Replace, Confirmed, AcrossGaps, CutTimes bool
 
 	// Progress, if set, is told how many of the file's bytes each reading has passed.
 	Progress func(phase string, done, total int64)
@@ -50,6 +54,7 @@ type File struct {
 // Run imports a file, or only checks it if c is nil. Running it again is safe.
 //
 // Cells that cannot be stored are no error: they are the Report's Refused. The Report is never nil.
+// Where flags would settle the doubts about a file, the error is *ask.Questions.
 func Run(ctx context.Context, c *client.Client, f File) (*loader.Report, error) {
 	job := &loader.Job{Client: c, Report: &loader.Report{Unit: "line"}, RequestSize: f.requestSize}
 	source, err := reader.Open(ctx, f.Path, f.Stdin, f.Progress)
@@ -58,9 +63,15 @@ func Run(ctx context.Context, c *client.Client, f File) (*loader.Report, error) 
 	}
 	defer source.Close()
 	if f.Replace {
-		return job.Report, job.Replace(ctx, f.Confirmed, f.AcrossGaps, func() error { return f.load(ctx, job, source) }, f.Progress)
+		how := loader.Replacement{Confirmed: f.Confirmed, AcrossGaps: f.AcrossGaps, CutTimes: f.CutTimes}
+		err = job.Replace(ctx, how, func() error { return f.load(ctx, job, source) }, f.Progress)
+	} else {
+		err = f.load(ctx, job, source)
 	}
-	return job.Report, f.load(ctx, job, source)
+	if err != nil && !job.Report.Sent {
+		err = f.allQuestions(ctx, source, err)
+	}
+	return job.Report, err
 }
 
 func (f *File) load(ctx context.Context, job *loader.Job, source *reader.Source) error {
@@ -69,12 +80,14 @@ func (f *File) load(ctx context.Context, job *loader.Job, source *reader.Source)
 	switch {
 	case err != nil:
 		return err
+	case how.Format != reader.LineProtocol && len(f.DefaultPolicies) > 0:
+		return errors.New("--default-policy applies only to line protocol")
 	case how.Format != reader.Arrow && how.Format != reader.LineProtocol:
 		return f.loadTable(ctx, job, source, how)
 	case len(f.Labels)+len(f.TimeColumns)+len(f.TagColumns)+len(f.SkipColumns)+len(f.ValueColumns)+len(f.NameColumn) > 0 || f.Zone != nil:
 		return guess.ErrOwnSeries
 	case how.Format == reader.LineProtocol:
-		return job.Lines(ctx, source, f.Encoding, f.Database, f.Epoch)
+		return job.Lines(ctx, source, loader.LineOptions{Encoding: f.Encoding, Epoch: f.Epoch, Database: f.Database, DefaultPolicies: f.DefaultPolicies})
 	case f.Database != "":
 		return errOwnDatabase
 	}
@@ -85,7 +98,7 @@ var errOwnDatabase = errors.New("an export carries its own labels, so --db does 
 
 // settings returns how the file is decoded.
 func (f *File) settings(source *reader.Source) (how reader.Settings, err error) {
-	how = reader.Settings{Format: f.Format, Sheet: f.Sheet, Encoding: f.Encoding}
+	how = reader.Settings{Format: f.Format, Sheet: f.Sheet, Encoding: f.Encoding, Escape: f.Escape}
 	if f.Mapping != nil {
 		how = f.Mapping.Settings
 	}
@@ -158,8 +171,9 @@ func (f *File) labels(m *mapping.Mapping, stem string) (map[string]string, error
 	case stem == "":
 		return nil, errors.New("the input has no file name to serve as _measurement: pass --measurement NAME")
 	case f.Namesake != "":
-		return nil, fmt.Errorf("%s has the same name, so both files would go to the same series: import each with its own --measurement or --label, "+
-			"or pass --measurement %q if they are of one device", f.Namesake, stem)
+		draft := filepath.Join(filepath.Dir(f.Path), stem)
+		return nil, ask.For("--measurement", draft, fmt.Errorf("%s has the same name, so both files would go to the same series: import each with its own --measurement or --label, "+
+			"or pass --measurement %q if they are of one device", f.Namesake, stem))
 	default:
 		labels[measurement] = stem
 	}
@@ -181,8 +195,12 @@ func hasLabel(m *mapping.Mapping, name string) bool {
 // periods are what a table may be partitioned by without parting its devices.
 var periods = []string{"year", "quarter", "month", "week", "day", "date", "dt", "hour"}
 
-// partition matches a folder that partitioning makes: a name and a value.
-var partition = regexp.MustCompile(`^([^=:,]+)=(.*)$`)
+var (
+	// partition matches a folder that partitioning may have made: a name and a value.
+	partition = regexp.MustCompile(`(?s)^([^=]+)=(.*)$`)
+	// mountedShare matches the whole name under which GNOME mounts a server's files.
+	mountedShare = regexp.MustCompile(`^(smb-share|afp-volume|s?ftp|dav|nfs):(server|host)=[^,=]+(,(share|volume|user|domain|port|ssl|prefix)=[^,=]+)*$`)
+)
 
 // checkFolders fails if a label of a table's series may be in a folder's name, as partitioning leaves it. A selector has all its labels.
 func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error {
@@ -196,7 +214,7 @@ func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error 
 	path, err := filepath.Abs(f.Path)
 	for dir := filepath.Dir(path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
 		match := partition.FindStringSubmatch(filepath.Base(dir))
-		if match == nil {
+		if match == nil || mountedShare.MatchString(match[0]) {
 			continue
 		}
 		folder, name, rawValue, value := match[0], unescaped(match[1]), match[2], unescaped(match[2])
@@ -206,8 +224,8 @@ func (f *File) checkFolders(m *mapping.Mapping, labels map[string]string) error 
 				"or %s if that is meant", folder, name, stated, skip)
 		case stated != "", hasLabel(m, name), !m.NamesSeries() && slices.Contains(periods, strings.ToLower(name)):
 		default:
-			return fmt.Errorf("the folder %q may hold a label that partitioning took out of the file: pass --label %q, or %s if it is none",
-				folder, name+"="+value, skip)
+			return ask.For("--label", name+"="+value, fmt.Errorf("the folder %q may hold a label that partitioning took out of the file: pass --label %q, or %s if it is none",
+				folder, name+"="+value, skip))
 		}
 	}
 	return err

@@ -2,11 +2,9 @@ package importer
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
@@ -114,13 +112,14 @@ func TestStatedZones(t *testing.T) {
 		"# timezone = -06:00\ntime,v\n":                    right,
 		"All times are UTC−06\ntime,v\n":                   right,
 		"lat,lon,timezone\nN,W,America/Denver\n\ntime,v\n": right,
-		"Saved 2024-04-01 12:00 GMT+2\ntime,v\n":           "v 2024-03-20T10:00:00=1",
-		"Site zone: UTC-6\ntime (UTC),v\n":                 "v 2024-03-20T10:00:00=1",
+		"Saved 2024-04-01 12:00 GMT+2\ntime,v\n":           "!--timezone",
+		"Site zone: UTC-6\ntime (UTC),v\n":                 "!--timezone",
+		"Saved 2024-04-01T12:00:00Z\ntime,v\n":             "v 2024-03-20T10:00:00=1",
 		"time (CST),v\n":                                   "!--timezone",
 		"Time zone: Mountain\ntime,v\n":                    "!--timezone",
 		"Time zone:,(UTC-07:00) Mountain Time\ntime,v\n":   "!--timezone",
 		"UTC offset (min):,-360\ntime,v\n":                 "!--timezone",
-		"Logger zone: UTC-6\nSite zone: UTC-7\ntime,v\n":   "!two zones",
+		"Logger zone: UTC-6\nTime zone: UTC-7\ntime,v\n":   "!two zones",
 	} {
 		expect(t, above+data, Options{}, want)
 		expect(t, above+data, Options{Zone: must(ParseZone("+01:00"))}, "v 2024-03-20T09:00:00=1")
@@ -281,201 +280,4 @@ func TestTwinHeadingsStayApart(t *testing.T) {
 func TestPassesOfTheRepeatedHourThatAlternate(t *testing.T) {
 	const content = "time,v\n2023-10-29 02:00,1\n2023-10-29 02:00,3\n2023-10-29 02:30,2\n2023-10-29 02:30,4\n"
 	expect(t, content, Options{Zone: berlin(), RepeatedHour: mapping.InOrder}, "!the whole first pass comes before the second")
-}
-
-func TestAnOutageRenamesNoColumn(t *testing.T) {
-	for top, names := range map[string][]string{
-		",T1,,T2,,T3,\ntime,p,w,p,w,p,w":         {"T1 p", "T1 w", "T2 p", "T2 w", "T3 p", "T3 w"},
-		"time,T1,,T2,\n,p,w,p,w":                 {"T1 p", "T1 w", "T2 p", "T2 w"},
-		",T1,T1,T2,,\ntime,p,w,x,p,w":            {"T1 p", "T1 w", "T2 x", "T2 p", "T2 w"},
-		",T1,T2,T3\ntime,p,p,p\n,kW,kW,MW":       {"T1 p", "T2 p", "T3 p"},
-		"time,T1,,T2,\n,p,yaw error,p,yaw error": {"T1 p", "T1 yaw error", "T2 p", "T2 yaw error"},
-		",T1,T2,Mast\ntime,p,p,w":                {"T1 p", "T2 p", "Mast w"},
-		",Mast,T1,T2\ntime,w,status,status":      {"Mast w", "T1 status", "T2 status"},
-		",T1,,T2,,\ntime,p,w,p,w,air":            {"p", "w", "p (column 4)", "w (column 5)", "air"},
-		"time,p,status,status":                   {"p", "status", "status (column 4)"},
-		"time,p,p,p":                             {"p", "p (column 3)", "p (column 4)"},
-		"time,p,p,status,status\n,T1,T2,T1,T2":   {"p T1", "p T2", "status T1", "status T2"},
-		",T1,,,T2,,\ntime,p,w,x,p,w,x":           {"p", "w", "x", "p (column 5)", "w (column 6)", "x (column 7)"},
-	} {
-		owners := map[string]int{} // the column of each name
-		for _, dead := range []string{"", "off"} {
-			for alive, all := 1, 1<<len(names)-1; alive <= all; alive++ {
-				cells := make([]string, len(names))
-				for c := range cells {
-					cells[c] = []string{dead, "1.5"}[alive>>c&1]
-				}
-				report, err := newFakeCluster(t).load(t, top+"\n2024-01-01,"+strings.Join(cells, ",")+"\n", Options{})
-				if err != nil {
-					if alive == all || !strings.Contains(err.Error(), "--mapping") {
-						t.Errorf("%q over %q: %v", top, cells, err)
-					}
-					continue
-				}
-				for c, want := range names {
-					got := report.Mapping.NameOf(c + 1)
-					if owner, taken := owners[got]; taken && owner != c || got != want && cells[c] != "off" { // text takes no caption
-						t.Errorf("%q over %q: %q is named %q", top, cells, want, got)
-					}
-					owners[got] = c
-				}
-			}
-		}
-	}
-}
-
-func TestAStateInWordsIsNoOutage(t *testing.T) {
-	for content, want := range map[string]string{
-		",T1,,,T2,,\ntime,p,w,state,p,w,state\n2024-01-01,1,2,run,3,4,run\n":                    "T2 p",
-		"time,Pump,Pump,Pump,Tank,Tank\n,flow,speed,state,level,temp\n2024-01-01,1,2,run,3,4\n": "Tank level",
-	} {
-		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || report.Mapping.NameOf(4) != want {
-			t.Errorf("%q: no column is named %q, with the error %v", content, want, err)
-		}
-	}
-	expectBoth(t, "time,T1,T1,T2,T2\n,p,state,p,state\n2024-01-01,1,off,2,3\n", Options{},
-		`{"T1 p"}`+day1+`1; {"T2 p"}`+day1+`2; {"T2 state"}`+day1+"3", `{"T1 state"}=off`)
-	expect(t, "time,T1,T1,T2,\n,p,w,state,x\n2024-01-01,1,2,run,3\n", Options{}, "!--mapping")
-}
-
-// settled returns the draft for a file that is refused, as a user who agrees with it leaves it.
-func settled(t *testing.T, content string) *mapping.Mapping {
-	t.Helper()
-	expect(t, content, Options{}, "!--print-mapping")
-	report, _ := newFakeCluster(t).load(t, content, Options{})
-	if report.Mapping == nil {
-		t.Fatalf("%q has no draft", content)
-	}
-	report.Mapping.Unsettled = ""
-	return must(mapping.Read([]byte(report.Mapping.String())))
-}
-
-func TestACodeAndItsWordShareTheirHeading(t *testing.T) {
-	for _, top := range []string{"Site,North,Height,80\ntime,p,Status,Status", "time,p,Status,Status\n,kW,code,text", "time,p,Status,Status"} {
-		top += "\n2024-01-01,1,"
-		expect(t, top+"ok,3\n", Options{}, "!--print-mapping")
-		m := settled(t, top+"3,ok\n")
-		m.Columns[1].Name, m.Columns[2].Name, m.Columns[3].Name = "", "", ""
-		for cells, want := range map[string]string{"3,ok": "Status" + day1 + "3; p" + day1 + "1", ",ok": "p" + day1 + "1"} {
-			f := newFakeCluster(t)
-			f.file.Mapping = m
-			if _, err := f.load(t, top+cells+"\n", Options{}); err != nil || f.String() != want || !slices.Equal(f.texts, []string{"Status 2024-01-01T00:00:00Z=ok"}) {
-				t.Errorf("%q: stored %s and %q, with the error %v", top+cells, f, f.texts, err)
-			}
-		}
-	}
-}
-
-func TestTwinsThatMayBeFlagsOrDevicesAreAskedAbout(t *testing.T) {
-	for _, top := range []string{"time,p,p,w,w\n,kW,flag,m/s,flag", "Site,North,Height,80,m\ntime,p,p,w,w", "time,p,p,w,w"} {
-		expect(t, top+"\n2024-01-01,1,Good,2,Good\n", Options{}, "!--mapping")
-	}
-	expect(t, "time,p,p,w,w\n,kW,flag,m/s,flag\n2024-01-01,1,,2,\n", Options{}, "!--heading-line 1")
-}
-
-func TestFlagsBesideSensorsRenameNone(t *testing.T) {
-	const grid = ",T1,,,,T2,,,\ntime,p,flag,w,flag,p,flag,w,flag\n2024-01-01,"
-	expectNames(t, grid+"1.5,0,2.5,0,3.5,0,4.5,0\n", "p")
-	const merged = "time,p,,w,\n,kW,flag,m/s,flag\n2024-01-01,1.5,ok,2.5,ok\n"
-	expect(t, merged, Options{}, "!--heading-line 1")
-	expect(t, merged, Options{HeadingLine: 1}, "p"+day1+"1.5; w"+day1+"2.5")
-	expect(t, grid+"1.5,,2.5,,3.5,,4.5,\n", Options{}, "!--heading-line 2")
-}
-
-const turbinesAndMast = ",T1,T2,Mast\ntime,p,p,w\n2024-01-01,"
-
-func TestANameThatHangsOnAnEmptyColumnIsAskedFor(t *testing.T) {
-	const outage = turbinesAndMast + ",2,3\n"
-	expect(t, outage, Options{}, "!--heading-line 2")
-	expect(t, turbinesAndMast+"fault,2,3\n", Options{}, "!--heading-line 2")
-	expect(t, outage, Options{HeadingLine: 2}, "w"+day1+`3; {"p (column 3)"}`+day1+"2")
-	expect(t, "time,p,p,w\n,T1,T2,Mast\n2024-01-01,,2,3\n", Options{HeadingLine: 1}, "w"+day1+`3; {"p (column 3)"}`+day1+"2")
-	f := newFakeCluster(t)
-	f.file.Mapping = must(newFakeCluster(t).load(t, turbinesAndMast+"1,2,3\n", Options{})).Mapping
-	if _, err := f.load(t, outage, Options{}); err != nil || f.String() != `{"Mast w"}`+day1+`3; {"T2 p"}`+day1+"2" {
-		t.Errorf("a sound month's mapping stored %s, with the error %v", f, err)
-	}
-}
-
-func TestWordsInPlaceOfATwinsNumbersRenameNoColumn(t *testing.T) {
-	if got := settled(t, turbinesAndMast+"fault,fault,3\n").NameOf(3); got != "Mast w" {
-		t.Errorf("the mast's column is named %q", got)
-	}
-}
-
-func TestWordsUnderAHeadingLikeAStateRenameNoNeighbour(t *testing.T) {
-	for _, captions := range []string{"time,T1,,T2,", "time,T1,,T2"} {
-		m := settled(t, captions+"\n,power,yaw error,power,yaw error\n2024-01-01,1,off,2,off\n")
-		if m.NameOf(1) != "T1 power" || m.NameOf(4) != "T2 yaw error" {
-			t.Errorf("the draft is %s", m)
-		}
-	}
-}
-
-func TestTheCodeOfOneDeviceAndTheWordOfAnotherStayApart(t *testing.T) {
-	for _, top := range []string{",T1,T2\n", ""} {
-		if m := settled(t, top+"time,status,status\n2024-01-01,offline,3\n"); m.NameOf(1) == m.NameOf(2) {
-			t.Errorf("both columns are named %q", m.NameOf(1))
-		}
-	}
-}
-
-func TestATagOfNumbersTakesNoCaptionOfItsNeighbours(t *testing.T) {
-	const content = ",Gen,,Gear,,\ntime,temp,rpm,temp,rpm,turbine\n2024-01-01,1,2,3,4,7\n"
-	if report, err := newFakeCluster(t).load(t, content, Options{TagColumns: []string{"turbine"}}); err != nil || report.Mapping.NameOf(5) != "turbine" {
-		t.Errorf("the tag lost its name, with the error %v", err)
-	}
-	m := must(newFakeCluster(t).load(t, strings.Replace(content, "7", "T7", 1), Options{TagColumns: []string{"turbine"}})).Mapping
-	if m.NameOf(1) != "Gen temp" || m.NameOf(5) != "turbine" {
-		t.Errorf("with a tag of words, the mapping is %s", m)
-	}
-}
-
-func expectNames(t *testing.T, content string, want ...string) {
-	t.Helper()
-	report, err := newFakeCluster(t).load(t, content, Options{})
-	for c, name := range want {
-		if err != nil || report.Mapping.NameOf(c+1) != name {
-			t.Errorf("%q: column %d is not named %q, with the error %v", content, c+2, name, err)
-		}
-	}
-}
-
-func TestWordsUnderAnyHeadingAreNoOutage(t *testing.T) {
-	expectNames(t, "time,Pump,Pump,Pump,Tank,Tank\n,flow,speed,mode,level,temp\n2024-01-01,1,2,run,3,4\n", "Pump flow", "Pump speed", "Pump mode", "Tank level")
-	expectNames(t, ",T1,,T2,\ntime,p,brake,p,brake\n2024-01-01,1,on,2,off\n", "T1 p", "T1 brake", "T2 p", "T2 brake")
-	expectNames(t, ",T1,T2,\ntime,p,p,operator\n2024-01-01,1,2,Ann\n", "T1 p", "T2 p", "operator")
-	expectNames(t, ",T1,,T2,,\ntime,p,w,p,w,comment\n2024-01-01,1,2,3,4,fine\n", "T1 p", "T1 w", "T2 p", "T2 w", "comment")
-}
-
-func TestSpareColumnsAreNoOutage(t *testing.T) {
-	expectNames(t, "time,p,w,Spare,Spare\n,kW,m/s,V,mA\n2024-01-01,1,2,,\n", "p", "w")
-	expectNames(t, ",T1,T2,,\ntime,p,p,Spare,Spare\n2024-01-01,1,2,,\n", "T1 p", "T2 p")
-}
-
-func TestAnEmptyColumnWithoutAHeadingRenamesNoOther(t *testing.T) {
-	const top = ",T1,,T2\ntime,p,,\n2024-01-01,"
-	sound := must(newFakeCluster(t).load(t, top+"1,2,3\n", Options{})).Mapping.NameOf(1)
-	var broken error
-	if report, err := newFakeCluster(t).load(t, top+"1,,3\n", Options{}); err == nil && report.Mapping.NameOf(1) != sound {
-		broken = fmt.Errorf("%q is named %q", sound, report.Mapping.NameOf(1))
-	}
-	knownbug.Expect(t, "outage_changes_row_of_headings", broken, `"T1" is named "p"`)
-}
-
-func TestSoundFilesThatTheLastReleaseLoadsAreNotRefused(t *testing.T) {
-	for _, c := range []struct{ top, cells, own string }{
-		{",,T1,,T2,\nTime,Event,wind,temp,wind,temp", "start,1.5,2.5,3.5,4.5", `column 3 is named "T1 wind" or "wind"`},
-		{"Time,T1,,T2,,\n,power,wind,power,wind,Operator", "1.5,2.5,3.5,4.5,", `column 2 is named "T1 power" or "power"`},
-		{"Time,T1,,,T2,,\n,power,wind,quality,power,wind,quality", "1.5,2.5,good,3.5,4.5,good", `column 2 is named "T1 power" or "power"`},
-		{"Time,wind,Flag,oil,Flag,Comment\nUTC,m/s,,C,,", "1.5,ok,2.5,ok,", `column 2 is named "wind" or "m/s"`},
-		{",T1,,,T2,,\ntime,p,w,state,p,w,state", "1.5,2.5,1,3.5,4.5,0", `column 2 is named "p" or "T1 p"`},
-	} {
-		f := newFakeCluster(t)
-		_, err := f.load(t, c.top+"\n2024-01-01,"+c.cells+"\n", Options{})
-		if err != nil && len(f.points)+len(f.texts) > 0 {
-			t.Errorf("%q is refused, but stored %s and %q", c.top, f, f.texts)
-		}
-		knownbug.Expect(t, "merged_captions_with_words_refused", err, ".*"+c.own+".*")
-	}
 }

@@ -111,3 +111,15 @@ func TestTagsOfTwoFilesThatDifferInBlanksAreNotMerged(t *testing.T) {
 		}
 	}
 }
+
+// settled returns the draft for a file that is refused, as a user who agrees with it leaves it.
+func settled(t *testing.T, content string) *mapping.Mapping {
+	t.Helper()
+	expect(t, content, Options{}, "!--print-mapping")
+	report, _ := newFakeCluster(t).load(t, content, Options{})
+	if report.Mapping == nil {
+		t.Fatalf("%q has no draft", content)
+	}
+	report.Mapping.Unsettled = ""
+	return must(mapping.Read([]byte(report.Mapping.String())))
+}

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -188,6 +186,10 @@ func TestALabelThatPartitionsAnyTableIsAskedFor(t *testing.T) {
 		{"turbine=T1/2024/03", Options{}, `--label "turbine=T1"`},
 		{"turbine=T1/2024_03", Options{}, `--label "turbine=T1"`},
 		{"turbine=T1/raw/March", Options{}, `--label "turbine=T1"`},
+		{"ns:turbine=T1", Options{}, `--label "ns:turbine=T1"`},
+		{"farm,turbine=T1", Options{}, `--label "farm,turbine=T1"`},
+		{"ns:turbine=T1", Options{Labels: map[string]string{"ns:turbine": "T1"}}, ""},
+		{"smb-share:server=nas,turbine=T1", Options{}, "--label"},
 		{"smb-share:server=nas,share=scada/logs", Options{}, ""},
 		{"turbine=T2", turbine("T1"), "its own --label"},
 		{"turbine=T%201", turbine("T 1"), ""},
@@ -230,20 +232,4 @@ func TestAMappingCanSayThatAFolderIsNoLabel(t *testing.T) {
 	}
 	m.SkipTagCheck = true
 	must(0, f.checkFolders(m, nil))
-}
-
-func TestAPartitionWithAColonMergesNoDevices(t *testing.T) {
-	f := newFakeCluster(t)
-	var refused, broken error
-	for folder, row := range map[string]string{"ns:turbine=T1": "2024-01-01,1", "ns:turbine=T2": "2024-01-02,2"} {
-		path := filepath.Join(t.TempDir(), folder, "data.csv")
-		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
-		must(0, os.WriteFile(path, []byte("time,v\n"+row+"\n"), 0o600))
-		_, err := run(t.Context(), f.client, path, nil, Options{})
-		refused = errors.Join(refused, err)
-	}
-	if refused == nil && !strings.Contains(f.String(), "turbine") {
-		broken = fmt.Errorf("stored %s", f)
-	}
-	knownbug.Expect(t, "import_overlooks_title_or_folder", broken, "stored v"+day1+"1"+day2+"2")
 }

@@ -118,6 +118,11 @@ func TestMergedCells(t *testing.T) {
 	expect(t, merging(grouped, "A2:A3", "B2:C2", "D2:E2"), Options{}, `{"T1 a"}`+day1+`1; {"T1 b"}`+day1+`2; {"T2 a"}`+day1+`3; {"T2 b"}`+day1+"4")
 }
 
+func TestEveryDoubtAboutAWorkbookIsAskedAtOnce(t *testing.T) {
+	book := workbook(t, false, nil, [][]any{{"Times in EST"}, {"time", "turbine", "v"}, {"2024-01-01", "A", 1}, {"2024-01-01", "B", 2}})
+	expectDrafts(t, book, "--timezone America/New_York --tag-column turbine")
+}
+
 func TestFormulas(t *testing.T) {
 	book := workbook(t, false, nil, [][]any{{"time", "a", "b"}, {"2024-01-01", 5, 7.5}})
 	const a, stale = "a 2024-01-01T00:00:00=5", `<calcPr fullCalcOnLoad="1" `

@@ -2,9 +2,10 @@ package importer
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
-
-	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
 func TestImportHasTheZonesOfTheNodes(t *testing.T) {
@@ -40,12 +41,12 @@ func TestATitleOnSummerTimeIsHeldAgainstTheHeading(t *testing.T) {
 	const rows = "\nTime (Europe/Berlin),dst\n2024-07-01 12:00,1\n"
 	for _, title := range []string{
 		"DST: disabled", "Daylight saving: off", "Sommerzeit: nein", "All times are standard time", "use_dst=never", "no DST observed",
-		"ignore_dst=1", "Disable DST: yes", "noDst=true", "Site,North,Remove daylight saving,on",
+		"ignore_dst=1", "Disable DST: yes", "noDst=true", "Site,North,DST,on", "Site,North,Remove daylight saving,on",
 	} {
 		expect(t, title+rows, Options{}, "!--timezone")
 		expect(t, title+rows, zone("+01:00"), "dst 2024-07-01T11:00:00=1")
 	}
-	for _, title := range []string{"DST: on", "Sommerzeit: ja", "# use_dst=1", "Site,North,DST,on", "Site: North; DST: on", "Summer campaign"} {
+	for _, title := range []string{"DST: on", "Sommerzeit: ja", "# use_dst=1", "Site: North; DST: on", "Summer campaign"} {
 		expect(t, title+rows, Options{}, "dst 2024-07-01T10:00:00=1")
 	}
 }
@@ -69,10 +70,49 @@ func TestWhatAgreesWithAZonesNameLeavesItClear(t *testing.T) {
 func TestASettingOfSummerTimeInOneWordIsHeeded(t *testing.T) {
 	const content, want = "ignoredst=1\nTime (Europe/Berlin),v\n2024-07-01 12:00,1\n", "v 2024-07-01T11:00:00=1"
 	expect(t, content, zone("+01:00"), want)
-	f := newFakeCluster(t)
-	var broken error
-	if _, err := f.load(t, content, Options{}); err == nil && f.String() != want {
-		broken = fmt.Errorf("stored %s", f)
+	expect(t, content, Options{}, "!--timezone")
+}
+
+func TestAPlainTitleChangesNothing(t *testing.T) {
+	for _, title := range []string{
+		"North farm report", "Berlin report", "Windstärke, Südstation 3", "Dutch outcome", "Ozone, zone 3", "Time series export", "Real-time data",
+		"Start time: 2024-07-01 12:00", "Sample time: 10 s", "Lat: -33.9; Lon: +18.4", "Turbine: T1", "Summer campaign", "# Exported: 2024-08-01T09:00:00Z",
+	} {
+		expect(t, title+"\ntime,v\n2024-07-01 12:00,1\n", Options{}, "v 2024-07-01T12:00:00=1")
+		expect(t, "time;v\n2024-07-01 12:00;1\n"+title+"\n", Options{}, "v 2024-07-01T12:00:00=1")
 	}
-	knownbug.Expect(t, "import_overlooks_title_or_folder", broken, "stored v 2024-07-01T10:00:00=1")
+}
+
+func TestAnOffsetKeepsItsFraction(t *testing.T) {
+	const rows = "\ntime;v\n2024-07-01 12:00;1\n"
+	for _, title := range []string{"Unit: 12;Clock: UTC +5,5 hrs;Heights: 80m", "UTC+5.5h", "Clock: UTC +05:30"} {
+		expect(t, title+rows, Options{}, "v 2024-07-01T06:30:00=1")
+	}
+	for _, title := range []string{"UTC+5,5", "UTC +5,75 hrs", "UTC+5.30 hrs", "UTC+5 1/2", "UTC+5h30", "UTC+5½", "UTC + 5 : 30"} {
+		expect(t, title+rows, Options{}, "!--timezone")
+		expect(t, "time ("+title+");v\n2024-07-01 12:00;1\n", Options{}, "!--timezone")
+	}
+}
+
+// A remark gives its zone only if all of it is understood, so any other word anywhere in it makes import ask.
+func TestAStatedZoneWithAnyOtherWordIsAskedAbout(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 6))
+	for range 150 {
+		name := pick(r, "UTC+2", "GMT+02:00", "Europe/Berlin", "UTC +2 hrs")
+		words := strings.Fields(fmt.Sprintf(pick(r, "%s", "Time zone: %s", "All times are %s", "# tz = %s", "Zeitzone %s (Ortszeit)"), "ZONE"))
+		file := func() string {
+			return strings.Replace(strings.Join(words, " "), "ZONE", name, 1) + "\ntime,v\n2024-07-01 12:00,1\n"
+		}
+		expect(t, file(), Options{}, "v 2024-07-01T10:00:00=1")
+		other := pick(r, "not", "was", "except", "kesäaika", "夏令时", "7", "-1", "?", fmt.Sprintf("q%x", r.Uint32()))
+		words = slices.Insert(words, r.IntN(len(words)+1), other)
+		expect(t, file(), Options{}, "!--timezone")
+	}
+}
+
+func TestAnUnknownSwitchBesideAZoneWithSummerTimeIsAskedAbout(t *testing.T) {
+	for _, title := range []string{"ignoredstflag=1", "kesaaika: off", "fixed=true", "but not in summer"} {
+		expect(t, title+"\nTime (Europe/Berlin),v\n2024-07-01 12:00,1\n", Options{}, "!--timezone")
+		expect(t, title+"\ntime,v\n2024-07-01 12:00,1\n", Options{}, "v 2024-07-01T12:00:00=1")
+	}
 }

@@ -3,8 +3,10 @@ package guess
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
@@ -24,8 +26,8 @@ func (p *top) checkNoDataAbove(headings *reader.Row) error {
 			}
 		case p.isShapedLikeData(r, own), p.continues(r, resplit(&p.rows[i+1]), own, headings), p.isUnderSameNames(r, own, headings),
 			parse.StartsWithDigit(r.Cell(p.key)) && parse.DateOrClock.MatchString(r.Cell(p.key)) && r.NumbersBeside(p.key) > 0:
-			return fmt.Errorf("line %d looks like data, but stands above the headings on line %d: import each table from a file of its own, "+
-				"or pass --heading-line %[2]d to leave out what is above them", r.Line, headings.Line)
+			return ask.For("--heading-line", strconv.Itoa(headings.Line), fmt.Errorf("line %d looks like data, but stands above the headings on line %d: import each table from a file of its own, "+
+				"or pass --heading-line %[2]d to leave out what is above them", r.Line, headings.Line))
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -132,12 +133,12 @@ func (c *column) checkReadable(place string) error {
 			"units or symbols, or pass --skip-column %[4]q", place, dress.Line, dress.Text, c.name)
 	}
 	if long := c.longExample; 2*c.inexact > c.numbers() {
-		return fmt.Errorf("%s %d: %.40s in %q %v, as most of that column's are: pass --tag-column %[4]q if it names a device, "+
-			"or --skip-column %[4]q", place, long.Line, long.Text, c.name, parse.ErrInexact)
+		return ask.For("--tag-column", c.name, fmt.Errorf("%s %d: %.40s in %q %v, as most of that column's are: pass --tag-column %[4]q if it names a device, "+
+			"or --skip-column %[4]q", place, long.Line, long.Text, c.name, parse.ErrInexact))
 	}
 	if odd := c.respelled; odd.Line > 0 {
-		return fmt.Errorf(`%s %d: the string %.40q in %q would lose its spelling as a number: pass --value-column %[4]q if it is one, or --tag-column %[4]q if it `+
-			`names a device, or else pass --print-mapping, give the column the role "text" in that, and pass it to --mapping`, place, odd.Line, odd.Text, c.name)
+		return ask.For("--tag-column", c.name, fmt.Errorf(`%s %d: the string %.40q in %q would lose its spelling as a number: pass --value-column %[4]q if it is one, or --tag-column %[4]q if it `+
+			`names a device, or else pass --print-mapping, give the column the role "text" in that, and pass it to --mapping`, place, odd.Line, odd.Text, c.name))
 	}
 	// Cells that start as numbers count only if they vary as readings do.
 	if bad := c.garbledExample; bad.Line > 0 && 2*(c.garbled+c.counts[parse.Dressed]) > c.filled() && !noteHeading.MatchString(c.name) &&

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
@@ -40,12 +41,12 @@ func (s *surveyor) settleDecimals() error {
 		case !commas && (proven(parse.Dotted) || c.counts[parse.CommaEither] == 0 && likelyDot):
 			*mark = mapping.Point
 		default:
-			either := c.examples[parse.CommaEither]
+			either, draft := c.examples[parse.CommaEither], mapping.Comma
 			if either.Line == 0 {
-				either = c.examples[parse.DotEither]
+				either, draft = c.examples[parse.DotEither], mapping.Point
 			}
-			return fmt.Errorf("%s %d: %s in %q is ambiguous, because its mark may separate decimals or thousands, and no other cell settles it: "+
-				"pass --decimal point or --decimal comma", unit, either.Line, either.Text, c.name)
+			return ask.For("--decimal", string(draft), fmt.Errorf("%s %d: %s in %q is ambiguous, because its mark may separate decimals or thousands, and no other cell settles it: "+
+				"pass --decimal point or --decimal comma", unit, either.Line, either.Text, c.name))
 		}
 	}
 	if anyComma {

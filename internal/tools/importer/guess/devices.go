@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -151,14 +152,17 @@ func (w *deviceWatch) check() error {
 }
 
 func (w *deviceWatch) doubt(c *column, why, more string) error {
-	other := "--skip-tag-check if they are one"
+	other, draft := "--skip-tag-check if they are one", "--tag-column"
+	if slices.Equal(w.Mapping.With(mapping.Value), []int{c.index}) {
+		draft = "--value-column"
+	}
 	if c.numbers() > 0 {
 		other = fmt.Sprintf("--value-column %q if it holds readings, or %s", c.name, other)
 	} else if len(w.Mapping.With(mapping.Value)) == 1 && strings.EqualFold(w.name(w.Mapping.With(mapping.Value)[0]), "value") {
 		other = fmt.Sprintf("--name-column %q if it names the series, or %s", c.name, other)
 	}
-	return fmt.Errorf("the column %q %s, so the file may hold several devices or sensors: pass --tag-column %[1]q to keep them apart, or %[3]s%s",
-		c.name, why, other, more)
+	return ask.For(draft, c.name, fmt.Errorf("the column %q %s, so the file may hold several devices or sensors: pass --tag-column %[1]q to keep them apart, or %[3]s%s",
+		c.name, why, other, more))
 }
 
 // holdsNames goes by the heading of a column that varies. Text is taken for names unless its heading or its words say that it

@@ -4,7 +4,6 @@ package guess
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -24,7 +23,9 @@ type Options struct {
 	Sheet       string // of a workbook
 	Encoding    string
 	Delimiter   rune
+	Escape      reader.Escape
 	HeadingLine int
+	JoinedLine  int // a later one, whose headings are joined with those
 	NoHeadings  bool
 	RaggedRows  bool
 	Decimal     mapping.Decimal
@@ -62,7 +63,6 @@ type guesser struct {
 	time  mapping.Parts
 
 	headings    []string // which may be joined from two rows
-	naming      *naming  // of the series, if the guesser has found the headings
 	headingLine int      // the rows above it are titles
 	above       sample   // the rows before the data
 	sample      sample   // the first rows of data
@@ -93,9 +93,6 @@ func Table(file *reader.Table, how reader.Settings, opts *Options) (Draft, error
 	}
 	g.Mapping, m.Columns = m, g.columns
 	err := g.assignRoles()
-	if g.naming != nil {
-		err = errors.Join(g.naming.doubt, err)
-	}
 	if m.Time.Parts = g.time; err != nil {
 		m.Unsettled = err.Error()
 	}

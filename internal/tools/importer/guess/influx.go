@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -148,7 +149,7 @@ func (g *guesser) checkInfluxText(when int) error {
 	if words == nil || g.SkipTagCheck {
 		return nil
 	}
-	return fmt.Errorf("InfluxDB's CSV does not say whether %q is a tag or a field of text: pass --tag-column %[1]q or --skip-column %[1]q, or --skip-tag-check to store it as text", g.name(words[0]))
+	return ask.For("--tag-column", g.name(words[0]), fmt.Errorf("InfluxDB's CSV does not say whether %q is a tag or a field of text: pass --tag-column %[1]q or --skip-column %[1]q, or --skip-tag-check to store it as text", g.name(words[0])))
 }
 
 // observeTagLists finds a list of InfluxDB's tags that is out of order, or has other names than the first. A value such as

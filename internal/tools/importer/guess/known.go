@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -83,8 +84,8 @@ func (g *guesser) recognizeExport(series, name, when, value int) (settled bool, 
 		slices.ContainsFunc(g.headings[:own], func(heading string) bool { return !isRowNumber.MatchString(heading) })): // as loggers write them
 		return false, nil
 	default:
-		return false, fmt.Errorf("the file has the columns of an export, but none of its marks: pass --name-column %q if that column names "+
-			`the series, or --tag-column %[1]q if it names devices, or --skip-tag-check to store all rows as "value"`, g.name(own))
+		return false, ask.For("--name-column", g.name(own), fmt.Errorf("the file has the columns of an export, but none of its marks: pass --name-column %q if that column names "+
+			`the series, or --tag-column %[1]q if it names devices, or --skip-tag-check to store all rows as "value"`, g.name(own)))
 	}
 	if g.columns[own].Role = role; role == mapping.Name && !g.file.Export {
 		g.saved = append(g.saved, &savedLabel{column: own, typed: g.file.Delimiter == 0})

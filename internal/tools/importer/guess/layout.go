@@ -70,8 +70,6 @@ type top struct {
 
 	first int // the index of the first row of data
 	key   int // a column in which the rows of data have a time, or its first part
-
-	naming *naming // nil if a flag gives the headings, or there are none
 }
 
 // Delimiter returns the one that makes the most data of a file's head.
@@ -115,7 +113,7 @@ func (g *guesser) findLayout(m *mapping.Mapping) (err error) {
 		if err := p.checkNoDataAbove(heading); err != nil {
 			return err
 		}
-		g.above, g.sample, g.naming, m.DataLine = p.rows[:p.first], p.data(), p.naming, p.dataLine(heading)
+		g.above, g.sample, m.DataLine = p.rows[:p.first], p.data(), p.dataLine(heading)
 		if g.headingLine = cmp.Or(heading.Line, p.rows[p.first].Line); heading.Line > 0 {
 			g.note("the headings are on %s %d", g.file.Unit, heading.Line)
 		} else {
@@ -139,10 +137,12 @@ func (p *top) dataLine(heading *reader.Row) int {
 		numbered := slices.ContainsFunc(r.Cells, func(cell string) bool { return cell != "1" && parse.IsNumeric(cell) }) ||
 			r.NumbersBeside(p.key) > 0 && r.NumbersBeside(p.key) >= len(r.Filled())-1
 		dated := parse.DateOrClock.MatchString(when) || parse.AnyYear.MatchString(when)
-		title := heading.Line == 0 && (isSetting(&r) || p.NoHeadings && !dated) || r.IsAnnotation()
+		// A setting's name or value may be a list, with the file's delimiter.
+		listed := len(r.Cells) != len(p.rows[p.first].Cells) && strings.ContainsAny(strings.Join(r.Cells, ""), ":=")
+		title := heading.Line == 0 && (isSetting(&r) || (p.NoHeadings || listed) && !dated) || r.IsAnnotation()
 		worded := dated && heading.Line > 0 && len(r.Filled()) > 1 && !isSetting(&r) && !r.IsComment() &&
 			len(strings.Fields(when)) == len(strings.Fields(p.rows[p.first].Cell(p.key))) && !parse.StartsWithDigit(p.rows[p.first].Cell(p.key))
-		if r.Line > heading.Line && (parse.StartsWithDigit(when) || p.times.IsDate(when) || numbered && !title || worded) {
+		if r.Line > max(heading.Line, p.JoinedLine) && (parse.StartsWithDigit(when) || p.times.IsDate(when) || numbered && !title || worded) {
 			return r.Line
 		}
 	}
@@ -171,10 +171,10 @@ func (p *top) findData() error {
 		return errors.New("no line has two cells separated by a comma, tab, semicolon or bar: pass --delimiter")
 	}
 	from := 0
-	if p.HeadingLine > 0 {
-		from = 1 + slices.IndexFunc(p.rows, func(r reader.Row) bool { return r.Line == p.HeadingLine })
+	for _, line := range keep([]int{p.HeadingLine, p.JoinedLine}, func(line int) bool { return line > 0 }) {
+		from = 1 + slices.IndexFunc(p.rows, func(r reader.Row) bool { return r.Line == line })
 		if from == 0 {
-			return fmt.Errorf("--heading-line %d is blank or past the first %d rows", p.HeadingLine, topRows)
+			return fmt.Errorf("--heading-line %d is blank or past the first %d rows", line, topRows)
 		}
 	}
 	if p.findDates(from) || p.findNumbers(from, hasNumbers) || p.findNumbers(from, hasWords) {
@@ -224,7 +224,7 @@ func (p *top) findNumbers(from int, isData func(r *reader.Row, key int) bool) bo
 	p.key, p.first = 0, 0
 	tail := p.rows[max(len(p.rows)-tailRows, from):]
 	widest := 0
-	for i := max(from-1, 0); i < len(p.rows) && (from == 0 || i < from); i++ {
+	for i := max(from-1-oneIf(p.JoinedLine > 0), 0); i < len(p.rows) && (from == 0 || i < from); i++ {
 		for c, cell := range p.rows[i].Cells {
 			if len(p.rows[i].Cells) > widest && p.namesTime(cell) && slices.ContainsFunc(tail, func(r reader.Row) bool { return isData(&r, c) }) {
 				p.key, p.first, widest = c, i+1, len(p.rows[i].Cells)

@@ -8,26 +8,28 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
 var (
-	anyClock = regexp.MustCompile(`(^|[^-+\d])\d\d?:\d\d`)
-	// restOfName matches what is left of a setting's name, as in utc_offset_seconds or "UTC offset (min)".
-	restOfName = regexp.MustCompile(`^(_\w+|\p{Ll}+)?( ?[(\[][\pL ]{1,12}[)\]] ?(:|=|$))?`)
-	// namesThing matches a title that starts by naming where the data is from, and zoneWordInName a zone's letters that start a longer name.
-	namesThing     = regexp.MustCompile(`(?i)^\W*(station|site|logger|device|sensor|location|plant|project|name|id|table|model|status)([ _]?(name|id|code))?\b`)
-	zoneWord       = regexp.MustCompile(`\b(` + zoneWords + `)\b`)
-	zoneWordInName = regexp.MustCompile(`\b(` + zoneWords + `)(_\w|\d| \pL|\. )|_(` + zoneWords + `)\b`)
-	// savedAt matches a title whose time is that at which the file was made.
-	savedAt = regexp.MustCompile(`(?i)saved|export(ed|iert)|export (date|time)|created|generated|printed|downloaded|retrieved|modified|updated|erstellt|gespeichert`)
+	// nextSetting matches the end of one remark of a line, where another that has a name and a value begins.
+	nextSetting = regexp.MustCompile(`[,;|]\s*\pL[\pL _]{0,30}[:=]`)
+	// zonedTime matches a time of day with its zone.
+	zonedTime = regexp.MustCompile(`(?:T\d\d:\d\d|\d:\d\d:\d\d)(?:\.\d+)? ?([+-]\d\d:?\d\d)(?:$|[^:\d])|` +
+		`\d:\d\d(?:\.\d+)? ?(?:(Z|\+\d\d:?\d\d)\b|\(?((?:UTC|GMT)(?:[+-]\d\d?(?::?\d\d)?)?)\)?(?:$| to | - ))`)
+	// stationName matches the whole of a setting that gives a name, even one such as WET.
+	stationName = regexp.MustCompile(`^\W*(?i:(station|site|sensor|well|mast)([ _]?(name|id))?)[:=, ]+[A-Z]{3,4}$`)
+	zoneKey     = regexp.MustCompile(`(?i)^(time[ _]?zone|tz|zeitzone)$`)
+	// nameAndUTC matches a heading such as created_utc, once its words are apart.
+	nameAndUTC = regexp.MustCompile(`^(?i:utc|gmt) ([\pL ]+)$|^([\pL ]+) (?i:utc|gmt)$`)
 )
 
 // isCaption reports whether a row above the data is about the whole table, and not about each column.
 func (g *guesser) isCaption(r *reader.Row) bool {
-	return r.Line < g.headingLine || r.Line > g.headingLine && len(r.Filled()) < 2
+	return r.Line < g.headingLine || r.Line > g.headingLine && (len(r.Filled()) < 2 && r.Cell(0) != "" || isSetting(r) || r.IsComment())
 }
 
 // headingsOver returns the cells of some columns from the headings down to the data.
@@ -49,7 +51,7 @@ func (g *guesser) timeHeadings() []string {
 
 func (g *guesser) headingZones(columns ...int) (all []zoneStatement) {
 	for _, cell := range g.headingsOver(columns...) {
-		if s, says := readZone(cell, inHeading); says {
+		if s, says := readHeading(cell); says {
 			all = append(all, s)
 		}
 	}
@@ -59,152 +61,170 @@ func (g *guesser) headingZones(columns ...int) (all []zoneStatement) {
 // headedZone returns the zone that the headings of some columns give clearly, or nil.
 func (g *guesser) headedZone(columns ...int) *time.Location {
 	for _, s := range g.headingZones(columns...) {
-		if !s.local {
+		if s.kind != ofClock {
 			return s.zone
 		}
 	}
 	return nil
 }
 
-// statedZones returns what the headings of the time say about its zone, or else what the titles and the rows below them do.
-func (g *guesser) statedZones(below []zoneStatement) []zoneStatement {
-	overTime := g.headingZones(g.time.Columns()...)
-	if slices.ContainsFunc(overTime, func(s zoneStatement) bool { return !s.local }) {
-		return overTime
+// readHeading returns what a time's heading says of a zone, if anything. What stands before its brackets may be any plain name.
+func readHeading(text string) (s zoneStatement, says bool) {
+	remarks := text
+	if at := strings.IndexAny(text, "(["); at > 0 && !headingMaySpeakOfZone(text[:at]) {
+		remarks = text[at:]
+	} else if match := nameAndUTC.FindStringSubmatch(spaced(text)); match != nil && !headingMaySpeakOfZone(match[1]+match[2]) {
+		remarks = "UTC"
 	}
-	titles := slices.DeleteFunc(slices.Clone(g.above), func(r reader.Row) bool { return !g.isCaption(&r) })
-	return slices.Concat(overTime, titleZones(titles), below)
+	if s, ok := parseHeading(remarks); ok {
+		s.text = text
+		return s, true
+	}
+	words := wordsOf(text)
+	if others := slices.DeleteFunc(slices.Clone(words), localWord.MatchString); len(others) < len(words) {
+		if !headingMaySpeakOfZone(strings.Join(others, " ")) && !parse.HasDigit(text) && !hasUnknownWord(strings.Join(others, " ")) {
+			return zoneStatement{text: text, kind: ofClock}, true
+		}
+		return zoneStatement{text: text}, true
+	}
+	return zoneStatement{text: text}, headingMaySpeakOfZone(text)
 }
 
-// titleZones returns what some titles and settings say about a zone.
-func titleZones(rows sample) (all []zoneStatement) {
-	for i, r := range rows {
-		for c := 0; c < len(r.Cells) && r.Cell(0) != "TOA5"; c++ { // that format gives each cell another meaning
-			cell := r.Cells[c]
-			name := zoneSetting.FindStringIndex(cell)
-			if bare := strings.Trim(cell, "#:= "); name == nil && (bare == "UTC" || bare == "GMT") && parse.IsNumeric(r.Cell(c+1)) {
-				name = []int{0, len(cell)}
+// remarksOf returns the line of a title or a footer, cut into its settings if it has several.
+func remarksOf(r *reader.Row) (remarks []string) {
+	if r.Cell(0) == "TOA5" || r.IsAnnotation() { // those formats give each cell another meaning
+		return nil
+	}
+	line, from := strings.Join(r.Filled(), ","), 0
+	for _, at := range nextSetting.FindAllStringIndex(line, -1) {
+		remarks, from = append(remarks, line[from:at[0]]), at[0]+1
+	}
+	return append(remarks, line[from:])
+}
+
+// settingsOver returns the settings of two rows, if the upper has their names, a zone's among them, and the lower their values.
+func settingsOver(names, values *reader.Row) (remarks []string) {
+	isZoneKey := func(cell string) bool { return zoneKey.MatchString(cell) }
+	if len(names.Filled()) < 3 || reach(names) != reach(values) || !slices.ContainsFunc(names.Cells, isZoneKey) ||
+		slices.ContainsFunc(names.Cells, func(cell string) bool { return parse.HasDigit(cell) || isZoneCell(cell) }) {
+		return nil
+	}
+	for c := range reach(names) {
+		remarks = append(remarks, names.Cell(c)+": "+values.Cell(c))
+	}
+	return remarks
+}
+
+// readRemarks returns what those of a title or a footer say of a zone.
+func readRemarks(remarks []string) (all []zoneStatement) {
+	for _, text := range remarks {
+		if s, ok := parseTitle(text); ok {
+			all = append(all, s)
+			continue
+		}
+		for _, match := range zonedTime.FindAllStringSubmatch(text, -1) {
+			s := zoneStatement{text: text}
+			if zone, err := parse.Zone(strings.Join(match[1:], "")); err == nil {
+				s.kind, s.zone = ofOtherTime, zone
 			}
-			if name == nil {
-				all = append(all, freeTitleZones(&r, cell)...)
-				continue
-			}
-			// Its value is in it, beside it or under it.
-			value := strings.Trim(restOfName.ReplaceAllString(cell[name[1]:], ""), "#:= ")
-			if value == "" && isZoneValue(cell[name[1]:]) { // as in "Time zone (UTC)", unless its value follows
-				value = strings.Repeat(cell[name[1]:], oneIf(r.Cell(c+1) == ""))
-			}
-			if !isZoneValue(value) {
-				beside := r.Cell(c + 1)
-				if i+1 < len(rows) && len(r.Filled()) > 2 && !isZoneValue(beside) && !strings.HasSuffix(cell, ":") {
-					beside = rows[i+1].Cell(c)
-				} else {
-					c++
-				}
-				value, cell = strings.TrimSpace(value+" "+beside), strings.TrimSpace(cell+" "+beside)
-			}
-			s, says := readZone(value, inSetting)
-			if value == "" || !isZoneValue(value) && utcText.MatchString(cell[:name[0]]) { // as in "UTC+1 time zone"
-				s, says = readZone(cell, inTitle)
-			}
-			if value == "" && zoneDistance.MatchString(cell) && parse.HasDigit(cell) { // as in "5 hours behind UTC"
-				s.zone = nil
-			}
-			if s.text, s.weak = cell, zoneDistance.MatchString(cell) && !zoneHeading.MatchString(cell); says {
-				all = append(all, s)
-			}
+			all = append(all, s)
+		}
+		switch rest := parse.DateOrClock.ReplaceAllString(zonedTime.ReplaceAllString(text, " "), " "); {
+		case stationName.MatchString(text) && !utcText.MatchString(text):
+		case titleMaySpeakOfZone(rest):
+			all = append(all, zoneStatement{text: text})
+		case switchText.MatchString(text):
+			all = append(all, zoneStatement{text: text, kind: mayQualify})
 		}
 	}
 	return all
 }
 
-func isZoneValue(text string) bool {
-	return utcText.MatchString(text) || zoneName.MatchString(text) || bareOffset.MatchString(dashes.Replace(text))
-}
-
-// freeTitleZones reads a cell of a title. The zone of a time in it may be that of the data, unless that is when the file was saved.
-func freeTitleZones(r *reader.Row, cell string) []zoneStatement {
-	clocked := anyClock.MatchString(cell)
-	if !clocked && !timeHeading.MatchString(cell) { // WET may be a well, and MST a mast
-		if namesThing.MatchString(strings.Join(r.Cells, ",")) && !strings.ContainsAny(cell, "([") && (cell == r.Cell(0) || cell == r.Cell(1)) {
-			cell = zoneWord.ReplaceAllString(cell, "")
+// statedZones returns all that the time's headings, the titles and --time-format say about a zone.
+func (g *guesser) statedZones() []zoneStatement {
+	all := g.headingZones(g.time.Columns()...)
+	titles := keep(g.above, func(r reader.Row) bool { return g.isCaption(&r) && r.Line < g.Mapping.DataLine })
+	for i := 0; i < len(titles); i++ {
+		remarks := remarksOf(&titles[i])
+		if i+1 < len(titles) {
+			if settings := settingsOver(&titles[i], &titles[i+1]); settings != nil {
+				remarks, i = settings, i+1
+			}
 		}
-		cell = zoneWordInName.ReplaceAllString(cell, "")
+		all = append(all, readRemarks(remarks)...)
 	}
-	s, says := readZone(cell, inTitle)
-	if match := timeWithOffset.FindStringSubmatch(cell); match != nil && !says {
-		s.zone, _ = parse.Zone(strings.Join(match[1:], "")) // nil says that it is not clear
-		says, clocked = true, true
+	if words := strings.ReplaceAll(g.TimeLayout, "MST", ""); hasZoneSign(words) {
+		s, ok := parseTitle(strings.TrimLeft(words, "0123456789-/.:_ T"))
+		if !ok {
+			s = zoneStatement{text: g.TimeLayout}
+		}
+		all = append(all, s)
 	}
-	if !says || clocked && !aboutTimes.MatchString(cell) && len(parse.DateOrClock.FindAllString(cell, 2)) < 2 && slices.ContainsFunc(r.Cells, savedAt.MatchString) {
-		return nil
-	}
-	s.weak = clocked
-	return []zoneStatement{s}
+	return all
 }
 
 // settleZone gives times that name no zone the one that the user or the file states.
 func (g *guesser) settleZone(stated []zoneStatement) error {
-	if s, says := readZone(strings.ReplaceAll(g.TimeLayout, "MST", ""), inTitle); says {
-		stated = append(stated, s)
-	}
 	if g.Zone != nil {
-		return g.overrule(stated)
+		return g.overrule(keep(stated, func(s zoneStatement) bool { return s.kind != mayQualify }))
 	} else if strings.Contains(g.TimeLayout, "MST") {
 		return nil // only --timezone can stand for the names in the times
 	}
-	var first zoneStatement
-	if at := slices.IndexFunc(stated, func(s zoneStatement) bool { return s.zone != nil && !s.weak }); at >= 0 {
-		first = stated[at]
-	}
-	for _, s := range stated {
-		switch {
-		case s.local && first.zone != nil:
-		case s.zone != nil && (sameZone(s.zone, cmp.Or(first.zone, time.UTC)) || s.weak && first.zone != nil && keeps(first.zone, s.zone)):
-		case s.zone == nil || first.zone == nil:
-			return fmt.Errorf("the file states a zone, %.80q, but not one that import can be sure of: %s", s.text, mapping.ZoneAdvice)
-		case s.below:
-			return twoParts(first, s)
-		default:
-			return fmt.Errorf("the file states two zones, %.80q and %.80q: pass --timezone", first.text, s.text)
-		}
-	}
-	if first.zone == nil {
+	given, err := agreedZone(stated)
+	switch {
+	case err != nil:
+		return err
+	case given.zone == nil:
 		g.note("times name no zone, and are read as UTC (see --timezone)")
-		return nil
+	default:
+		g.times.Zone.Location = given.zone
+		g.note("times are read in %s, as the file says (%.80q)", given.zone, given.text)
 	}
-	g.times.Zone.Location = first.zone
-	g.note("times are read in %s, as the file says (%.80q)", first.zone, first.text)
 	return nil
 }
 
-var (
-	// season matches a mention of summer or standard time, and keepsSummerTime a setting which says no more than that the clock changes.
-	season = regexp.MustCompile(`(?i)\bdst\b|daylight.?sav|(standard|daylight|summer|winter).?time|(sommer|winter|normal)zeit|zeitumstellung|` +
-		`heure d.(été|hiver)|horario de (verano|invierno)`)
-	keepsSummerTime = regexp.MustCompile(`(?i)(^|[,;|#])\s*((use|apply|observe|auto) )?(dst|daylight.savings?( time)?|summer.?time|sommerzeit)[:=, ]+` +
-		`(on|yes|true|1|enabled|observed|auto(matic)?|ja|ein)\W*$`)
-)
-
-// doubtOfSummerTime returns a remark such as "DST: off" in a row. In a caption, any that does not affirm summer time counts.
-func doubtOfSummerTime(r *reader.Row, caption bool) string {
-	text := strings.TrimSpace(strings.Join(r.Cells, " "))
-	if caption && season.MatchString(keepsSummerTime.ReplaceAllString(spaced(strings.Join(r.Cells, ",")), "")) {
-		return text
+// agreedZone returns the statement that gives the zone, if any. It fails unless all the others are understood, and agree.
+func agreedZone(stated []zoneStatement) (given zoneStatement, err error) {
+	if at := slices.IndexFunc(stated, func(s zoneStatement) bool { return s.kind == givesZone && !s.below }); at >= 0 {
+		given = stated[at]
 	}
-	return noSummerTime.FindString(text)
+	zone := cmp.Or(given.zone, time.UTC)
+	changes := offsetAt(winter, zone) != offsetAt(summer, zone)
+	for _, s := range stated {
+		agrees := changes && !s.fixed || !changes && !s.summer
+		switch s.kind {
+		case unclear:
+			agrees = false
+		case givesZone:
+			agrees = agrees && sameZone(s.zone, zone)
+		case ofOtherTime:
+			agrees = keeps(zone, s.zone)
+		case ofClock:
+			agrees = agrees && given.zone != nil
+		case mayQualify:
+			agrees = !changes
+		}
+		switch {
+		case agrees:
+		case given.zone == nil || s == given:
+			return given, askForZone(fmt.Sprintf("%.80q may state a zone, but not one that import can be sure of", s.text), s)
+		case s.kind != givesZone:
+			return given, askForZone(fmt.Sprintf("the file states the zone %s, and also %.80q, which may change that", zone, s.text), given, s)
+		case s.below:
+			return given, twoParts(given, s)
+		default:
+			return given, askForZone(fmt.Sprintf("the file states two zones, %.80q and %.80q", given.text, s.text), given)
+		}
+	}
+	return given, nil
 }
 
-// checkSummerTime fails if the file has given its times a zone with summer time, and may say anywhere that they have none.
-func (g *guesser) checkSummerTime(below string) error {
-	zone, remark := g.times.Zone.Location, below
-	for _, r := range g.above {
-		remark = cmp.Or(remark, doubtOfSummerTime(&r, g.isCaption(&r)))
+func askForZone(doubt string, stated ...zoneStatement) error {
+	draft, suggested := draftZone(stated)
+	if !suggested {
+		return ask.For("--timezone", draft, fmt.Errorf("%s: %s (UTC is only a stand-in)", doubt, mapping.ZoneAdvice))
 	}
-	if g.Zone != nil || zone == nil || remark == "" || offsetAt(winter, zone) == offsetAt(summer, zone) {
-		return nil
-	}
-	return fmt.Errorf("the file states the zone %s, which has summer time, and also %.80q: %s", zone, remark, mapping.ZoneAdvice)
+	return ask.For("--timezone", draft, fmt.Errorf("%s: %s", doubt, mapping.ZoneAdvice))
 }
 
 // overrule lets --timezone stand for what the file says, unless its parts are in zones that no one clock keeps.
@@ -212,7 +232,7 @@ func (g *guesser) overrule(stated []zoneStatement) error {
 	if len(stated) == 0 {
 		return nil
 	}
-	known := slices.DeleteFunc(slices.Clone(stated), func(s zoneStatement) bool { return s.zone == nil })
+	known := slices.DeleteFunc(slices.Clone(stated), func(s zoneStatement) bool { return s.kind != givesZone })
 	for _, s := range known {
 		if first := known[0]; s.below && !sameZone(s.zone, first.zone) && (!keeps(g.Zone, s.zone) || !keeps(g.Zone, first.zone)) {
 			return twoParts(first, s)

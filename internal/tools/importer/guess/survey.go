@@ -20,7 +20,6 @@ type surveyor struct {
 	all      []*column // the free ones
 	devices  *deviceWatch
 	zones    []zoneStatement // between and below the rows of data
-	noSummer string          // a remark there that the clock has no summer time
 
 	lastList   string   // of tags
 	lastLine   int      // that had one
@@ -92,15 +91,29 @@ func (s *surveyor) observe(r *reader.Row) error {
 }
 
 func (s *surveyor) observeUntimed(r *reader.Row, when string) {
-	if len(s.zones) >= topRows || parse.StartsWithDigit(when) && r.NumbersBeside(-1) > 0 || !slices.ContainsFunc(r.Cells, isWord) ||
-		slices.ContainsFunc(s.above, func(top reader.Row) bool { return slices.Equal(top.Cells, r.Cells) }) {
+	if parse.StartsWithDigit(when) && r.NumbersBeside(-1) > 0 || !slices.ContainsFunc(r.Cells, isWord) ||
+		s.repeatsTop(r) {
 		return
 	}
-	s.noSummer = cmp.Or(s.noSummer, doubtOfSummerTime(r, true))
-	for _, stated := range titleZones(sample{*r}) {
-		stated.weak, stated.below = true, true
-		s.zones = append(s.zones, stated)
+	for _, stated := range readRemarks(remarksOf(r)) {
+		stated.below = true
+		isAlike := func(earlier zoneStatement) bool {
+			return earlier.kind == stated.kind && earlier.fixed == stated.fixed && earlier.summer == stated.summer &&
+				(stated.zone == nil || sameZone(earlier.zone, stated.zone))
+		}
+		if !slices.ContainsFunc(s.zones, isAlike) && (stated.kind != mayQualify || r.IsComment() || len(r.Filled()) == 1) {
+			s.zones = append(s.zones, stated)
+		}
 	}
+}
+
+// repeatsTop reports whether a row is one of those above the data, or has the time's heading. The loader accounts for such headings.
+func (s *surveyor) repeatsTop(r *reader.Row) bool {
+	cells := slices.Clone(r.Cells)
+	cells[0] = strings.Trim(cells[0], "\ufeff\"") // as where files were joined
+	heading := s.columns[s.time.Columns()[0]].Heading
+	return heading != "" && slices.Contains(cells, heading) ||
+		slices.ContainsFunc(s.above, func(top reader.Row) bool { return slices.Equal(top.Cells, cells) })
 }
 
 func (s *surveyor) settleTime() error {
@@ -116,7 +129,7 @@ func (s *surveyor) settleTime() error {
 			clocks = append(clocks, c.index)
 		}
 	}
-	if err := cmp.Or(s.checkZoneFlag(clocks), s.settleZone(s.statedZones(s.zones)), s.checkSummerTime(s.noSummer)); err != nil {
+	if err := cmp.Or(s.checkZoneFlag(clocks), s.settleZone(append(s.statedZones(), s.zones...))); err != nil {
 		return err
 	}
 	return s.checkZoneColumns(clocks)
@@ -128,7 +141,7 @@ const pandasIndex = "__index_level_"
 // assignColumns gives each free column its role, and its series a name of their own.
 func (s *surveyor) assignColumns() error {
 	var failure error
-	examples, names := map[mapping.Role][]string{}, map[string][]*column{}
+	examples, names := map[mapping.Role][]string{}, map[string]bool{}
 	typed := s.Mapping.With(mapping.Type) != nil
 	anyData := typed || s.Marks == mapping.TextMarks
 	for _, c := range s.all {
@@ -136,6 +149,10 @@ func (s *surveyor) assignColumns() error {
 		if column.Role = role; word.Line > 0 {
 			examples[role] = append(examples[role], fmt.Sprintf("%q (%.20q)", c.name, word.Text))
 		}
+		if role == mapping.Skip {
+			continue
+		}
+		name := uniqueName(c, names)
 		switch unfit := typed && role == mapping.Text; {
 		case role != mapping.Value && role != mapping.Text:
 			continue
@@ -145,7 +162,10 @@ func (s *surveyor) assignColumns() error {
 		case unfit:
 			failure = fmt.Errorf("%q has words, for which an export's rows have no place: pass --skip-column %[1]q", c.name)
 		}
-		failure = cmp.Or(failure, s.nameColumn(c, names))
+		if name != c.name {
+			column.Name = name
+			s.note("the heading %q comes again, and is stored as %q (--skip-column %s%d leaves it out)", c.name, name, mapping.Unnamed, c.index+1)
+		}
 		anyData = anyData || c.numbers() > 0 || word.Line > 0 && (role == mapping.Value || s.declared(c.index).Type != "" || logHeading.MatchString(c.name))
 	}
 	stored, left := examples[mapping.Text], examples[mapping.Aside]
@@ -161,37 +181,14 @@ func (s *surveyor) assignColumns() error {
 	return failure
 }
 
-// nameColumn numbers a column whose name earlier ones hold. An empty one holds its name too, or its twin would join its series
-// in a month without readings. It fails at twins of words and of numbers, which may be one field or two devices.
-func (s *surveyor) nameColumn(c *column, holders map[string][]*column) (err error) {
-	mapped := &s.columns[c.index]
-	name := s.seriesName(c)
-	if name != c.name {
-		mapped.Name = name
-	}
-	isRival := func(twin *column) bool { return twin.filled() == 0 || s.columns[twin.index].Role == mapped.Role }
-	if twins := holders[name]; twins != nil && c.filled() > 0 && !slices.ContainsFunc(twins, isRival) {
-		err = fmt.Errorf("columns %d and %d are both headed %.80q, and only one holds numbers, so they may be one field or two devices: "+
-			`pass --print-mapping, give them the same "name" or two in that, and pass it to --mapping`, twins[0].index+1, c.index+1, name)
-	}
-	for holders[name] != nil {
+// uniqueName numbers a column whose name an earlier one has taken, whatever either holds.
+func uniqueName(c *column, taken map[string]bool) string {
+	name := c.name
+	for taken[name] {
 		name = fmt.Sprintf("%s (column %d)", name, c.index+1)
-		mapped.Name = name
-		s.note("the heading %q comes again, and is stored as %q (--skip-column %s%d leaves it out)", c.name, name, mapping.Unnamed, c.index+1)
 	}
-	holders[name] = append(holders[name], c)
-	return err
-}
-
-// seriesName returns that of a column that has its role, before twins are numbered.
-func (s *surveyor) seriesName(c *column) string {
-	switch {
-	case s.naming == nil || s.declared(c.index).Name != "":
-		return c.name
-	case s.columns[c.index].Role == mapping.Text:
-		return cmp.Or(s.naming.words.Cell(c.index), c.name)
-	}
-	return cmp.Or(s.naming.values.Cell(c.index), c.name)
+	taken[name] = true
+	return name
 }
 
 // roleOf takes a column for values if it has a number, or may have one in the next file.

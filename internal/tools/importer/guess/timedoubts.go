@@ -10,6 +10,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
@@ -53,8 +54,8 @@ func (e *spellings) observe(st *parse.Stamp, s string, line int) {
 func (e *spellings) check(place string, order mapping.DateOrder) error {
 	switch {
 	case e.named.Line > 0 && order == "" && !e.yearIsLast && bits.OnesCount32(e.days) <= bits.OnesCount32(e.years):
-		return fmt.Errorf("%s %d: the date in %q is ambiguous, because its last number may not be the year: pass --day-first or "+
-			"--month-first if it is, or else --time-format", place, e.named.Line, e.named.Text)
+		return ask.For("--day-first", "", fmt.Errorf("%s %d: the date in %q is ambiguous, because its last number may not be the year: pass --day-first or "+
+			"--month-first if it is, or else --time-format", place, e.named.Line, e.named.Text))
 	case e.noYear.Line > 0:
 		return fmt.Errorf("%s %d: %q seems to end in a time of day and not in a year: give each date its year", place, e.noYear.Line, e.noYear.Text)
 	case e.halfHour.Line > 0 && !e.minutes:
@@ -137,13 +138,13 @@ func (g *guesser) settleOrigin() error {
 			}
 			continue
 		}
-		unknown := hasUnknownWord(strings.Join(remark.FindAllString(heading, -1), " "))
+		unknown := hasUnknownWord(strings.Join(bracketed.FindAllString(heading, -1), " "))
 		for _, word := range wordsOf(heading) {
 			unknown = unknown || otherCount.MatchString(word) || unitWords[word] != "" && unitWords[word] != g.times.Epoch
 		}
 		if unknown && g.Epoch == "" {
-			return fmt.Errorf("the times read as %s since 1970, but they are headed %.80q: pass --epoch %[1]s if they are, "+
-				"or --time-format if they are dates without separators", g.times.Epoch, heading)
+			return ask.For("--epoch", g.times.Epoch, fmt.Errorf("the times read as %s since 1970, but they are headed %.80q: pass --epoch %[1]s if they are, "+
+				"or --time-format if they are dates without separators", g.times.Epoch, heading))
 		}
 	}
 	return nil

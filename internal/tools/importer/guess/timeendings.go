@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -59,8 +60,8 @@ func (g *guesser) isMinute(column, hour int) bool {
 }
 
 func (g *guesser) partOrValue(column int, before []int) error {
-	return fmt.Errorf("%q may be a part of the time, or a column of values: pass%s if it is a part, or else --value-column %[1]q",
-		g.name(column), g.timeFlags(append(before, column)))
+	return ask.For("--value-column", g.name(column), fmt.Errorf("%q may be a part of the time, or a column of values: pass%s if it is a part, or else --value-column %[1]q",
+		g.name(column), g.timeFlags(append(before, column))))
 }
 
 func (g *guesser) timeFlags(columns []int) (flags string) {

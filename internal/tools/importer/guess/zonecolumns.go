@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
@@ -49,12 +50,15 @@ func (g *guesser) checkZoneColumns(clocks []int) error {
 		for _, c := range g.zoneColumns {
 			stated, known := zones[r.Cell(c)]
 			if !known {
-				s, _ := readZone(r.Cell(c), inSetting)
-				stated, zones[r.Cell(c)] = s.zone, s.zone
+				if s, ok := parseTitle("time zone " + r.Cell(c)); ok {
+					stated = s.zone
+				}
+				zones[r.Cell(c)] = stated
 			}
 			if r.Cell(c) != "" && (stated == nil && g.Zone == nil || stated != nil && offsetAt(when, stated) != offsetAt(when, zone)) {
-				return fmt.Errorf("%s %d: %q has the zone %.40q, but the time would be read in %s: pass --timezone, or%s if it holds each time's offset, "+
-					"or --skip-column %[3]q", g.file.Unit, r.Line, g.name(c), r.Cell(c), zone, g.timeFlags(append(g.time.Columns(), c)))
+				draft, _ := draftZone([]zoneStatement{{text: r.Cell(c)}})
+				return ask.For("--timezone", draft, fmt.Errorf("%s %d: %q has the zone %.40q, but the time would be read in %s: pass --timezone, or%s if it holds each time's offset, "+
+					"or --skip-column %[3]q", g.file.Unit, r.Line, g.name(c), r.Cell(c), zone, g.timeFlags(append(g.time.Columns(), c))))
 			}
 			if stated != nil || !zoneCell.MatchString(r.Cell(c)) {
 				continue

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -15,9 +16,9 @@ import (
 var (
 	// sumWord matches what heads a row that sums up others.
 	sumWord = regexp.MustCompile(`(?i)total|^(sum|summe|somme|suma|gesamt|mean|average|avg|mittel(wert)?|min(imum)?|max(imum)?|count|nat)\b`)
-	// namesThing matches a remark that starts by naming a device, or a setting that does.
-	namesThing = regexp.MustCompile(`(?i)^\W*(turbine|wtg|station|logger|unit|device|asset|machine|sensor|site|meter)\W+\pL*\d|` +
-		`(turbine|station|logger|device|asset|machine|sensor|site|meter|channel|name|location|serial|\bid|_id|no\.?|number)\s*[:=,]`)
+	// plainComment is all that a comment between rows may say, besides a date, without a question whether another device follows.
+	plainComment = regexp.MustCompile(`(?i)^([\s[:punct:]]|\b(logger|logging|recording|data|power|re(start|boot|set|sume)(e?d)?|(start|stopp?|paus|continu)(ed)?|` +
+		`gap|no|missing|failure|maintenance|at|on)\b)*$`)
 	aboutZone  = regexp.MustCompile(`time[ _]?zone|zeitzone|tijdzone|fuseau|zona horaria|^(tz|zone)$|(utc|gmt)[ _]?offset|offset from`)
 	aboutTime  = regexp.MustCompile(`(?i)time|date|datum|zeit`)
 	longNumber = regexp.MustCompile(`\d{8}`) // which may be a time
@@ -99,8 +100,8 @@ func (t *table) isUnsplit(r *reader.Row) bool {
 		numbers > 0 && (timed || len(pieces) > len(r.Filled()) && len(pieces) == len(t.Columns)))
 }
 
-// breakWatch accounts for the rows without a time that stand between rows of data. Unless one repeats the top of the file, is a plain
-// comment, or is a row of data gone wrong, it may say that the rows after it are of another device, or in other columns.
+// breakWatch accounts for the rows without a time that stand between rows of data. Unless one repeats the top of the file, is a
+// plainComment, or is a row of data gone wrong, it may say that the rows after it are of another device, or in other columns.
 type breakWatch struct {
 	*table
 	subjects map[string]bool // of the titles and settings; nil until there is data
@@ -144,7 +145,7 @@ func (w *breakWatch) observeUntimed(r *timed) error {
 	case headings > 1 || !known && (headings > 0 && len(filled) > 1 || w.mayBeHeadings(r)):
 		w.run.headings.KeepFirst(r.Line, text)
 	case aboutZone.MatchString(about): // the mapping states the zone
-	case !r.IsComment(), w.captioned, w.subjects[about], namesThing.MatchString(text):
+	case !r.IsComment(), w.captioned, w.subjects[about], !plainComment.MatchString(parse.DateOrClock.ReplaceAllString(text, "")):
 		w.run.unknown.KeepFirst(r.Line, text)
 	case w.commented:
 		w.run.comment.KeepFirst(r.Line, text)
@@ -215,6 +216,6 @@ func (w *breakWatch) check() error {
 	if w.doubt.Line == 0 || w.SkipTagCheck {
 		return nil
 	}
-	return fmt.Errorf("%s %d has only %.60q, between rows of data, so the file may hold several devices or tables: give each a file of its own or "+
-		"name them in a column, or pass --skip-tag-check if they are one", w.file.Unit, w.doubt.Line, w.doubt.Text)
+	return ask.For("--skip-tag-check", "", fmt.Errorf("%s %d has only %.60q, between rows of data, so the file may hold several devices or tables: give each a file of its own or "+
+		"name them in a column, or pass --skip-tag-check if they are one", w.file.Unit, w.doubt.Line, w.doubt.Text))
 }

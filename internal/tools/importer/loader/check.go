@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/exporter/checksum"
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
@@ -36,6 +37,11 @@ func (t *table) check(report *Report) error {
 	}
 	if t.file.Formulas > 0 {
 		report.note("the sheet has formulas, which give their saved results")
+	}
+	for _, c := range t.file.Durations {
+		if slices.Contains(t.values, c) {
+			report.note("%q holds durations, which are stored in seconds", t.NameOf(c))
+		}
 	}
 	c := &checker{table: t, report: report, shape: newShapeWatch(t), breaks: &breakWatch{table: t}, tags: newTagWatch(t), spellings: map[string][]string{}}
 	c.blanks = &blankWatch{table: t, fromInflux: isFromInflux(t.Mapping)}
@@ -71,8 +77,12 @@ func (t *table) checkColumns() error {
 	for c, column := range t.Columns {
 		switch name := t.NameOf(c); {
 		case column.Role == mapping.Skip:
-		case slices.Contains(t.file.Unreadable, c):
-			return fmt.Errorf("the column %q holds lists, maps or float16, which import cannot read: pass --skip-column %[1]q", column.Heading)
+		case t.file.Unreadable[c] != "":
+			return ask.For("--skip-column", column.Heading, fmt.Errorf("the column %q holds %s, which import cannot store: "+
+				"pass --skip-column %[1]q, or convert it to numbers or strings", column.Heading, t.file.Unreadable[c]))
+		case column.Integer && slices.Contains(t.file.Durations, c): // as in a mapping from when they were stored in the file's unit
+			return fmt.Errorf(`the column %q holds durations, which are stored in seconds: remove its "integer" from the mapping, `+
+				`and give it another "name" if its series has another unit`, column.Heading)
 		case t.file.Uncalculated[c] >= max(t.HeadingLine, 1):
 			return fmt.Errorf("row %d of %q %s, or pass --skip-column %[2]q", t.file.Uncalculated[c], name, NeverCalculated)
 		case column.Role == mapping.Value && t.file.MergedNumbers[c] >= max(t.DataLine, 1):

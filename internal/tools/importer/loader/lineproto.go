@@ -5,13 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"strconv"
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
@@ -19,38 +17,11 @@ import (
 // requestBytes is the usual size of a request of line protocol.
 const requestBytes = 8 << 20
 
-// With these comments, influx_inspect's exports name the database and retention policy of the lines below.
-const (
-	contextDatabase = "# CONTEXT-DATABASE:"
-	contextPolicy   = "# CONTEXT-RETENTION-POLICY:"
-)
-
-// lineContext is where the lines of a file go.
-type lineContext struct{ database, policy string }
-
-// after returns the context for what follows a line.
-func (c lineContext) after(line []byte) lineContext {
-	if name, ok := bytes.CutPrefix(line, []byte(contextDatabase)); ok {
-		return lineContext{database: string(bytes.TrimSpace(name))}
-	}
-	if name, ok := bytes.CutPrefix(line, []byte(contextPolicy)); ok {
-		c.policy = string(bytes.TrimSpace(name))
-	}
-	return c
-}
-
-// bucket returns the context as a write names it. The user's database replaces the file's, but policies stay apart.
-func (c lineContext) bucket(stated string) (string, error) {
-	d, err := series.ParseDatabase(cmp.Or(stated, c.database), c.policy)
-	switch {
-	case err != nil:
-		return "", fmt.Errorf("the database %q with the retention policy %q: %w", cmp.Or(stated, c.database), c.policy, err)
-	case d.Policy == "":
-		return d.Name, nil
-	case d.Name == "":
-		return "", fmt.Errorf("the retention policy %q has no database: pass --db", d.Policy)
-	}
-	return d.Name + "/" + d.Policy, nil
+// LineOptions are what the user states about a file of line protocol. What is empty is taken from the file.
+type LineOptions struct {
+	Encoding, Epoch string
+	Database        string   // in place of the file's
+	DefaultPolicies []string // each POLICY or DB/POLICY
 }
 
 // stamped is a line with its timestamp, if it has one.
@@ -61,11 +32,10 @@ type stamped struct {
 }
 
 // Lines loads line protocol. Unless it replaces, it leaves parsing to the cluster, and sends one request at a time so that the earlier line wins.
-// An empty database or epoch is taken from the file.
-func (j *Job) Lines(ctx context.Context, source *reader.Source, encoding, database, epoch string) error {
+func (j *Job) Lines(ctx context.Context, source *reader.Source, stated LineOptions) error {
 	read := func(phase string, visit func(stamped) error) error {
 		var times countWatch
-		return source.Lines(phase, encoding, func(l reader.Line) error {
+		return source.Lines(phase, stated.Encoding, func(l reader.Line) error {
 			line := stamped{Line: l}
 			if l.IsData() && !client.LacksTimestamp(l.Text) {
 				line.stamp = l.Text[bytes.LastIndexAny(l.Text, " \t")+1:]
@@ -74,11 +44,16 @@ func (j *Job) Lines(ctx context.Context, source *reader.Source, encoding, databa
 			return visit(line)
 		})
 	}
-	unit, err := j.linePrecision(read, database, epoch)
+	var found dump
+	unit, err := j.surveyLines(read, stated.Epoch, &found)
 	if err != nil {
 		return err
 	}
-	opts := client.WriteOptions{Database: database, Precision: time.Duration(math.Pow10(parse.EpochDigits[unit]))}
+	buckets, err := j.bucketsOf(&found, stated)
+	if err != nil {
+		return err
+	}
+	opts := client.WriteOptions{Database: stated.Database, Precision: time.Duration(math.Pow10(parse.EpochDigits[unit]))}
 	var body []byte
 	linesBefore := 0 // those of the file before the body's first
 	parsed := j.newSender(ctx)
@@ -99,7 +74,7 @@ func (j *Job) Lines(ctx context.Context, source *reader.Source, encoding, databa
 			if err := send(number); err != nil {
 				return err
 			}
-			opts.Database, _ = where.bucket(database) // checked by the first reading
+			opts.Database = buckets[where]
 		}
 		switch {
 		case !l.IsData():
@@ -136,21 +111,16 @@ func (j *Job) sendLines(ctx context.Context, body []byte, opts client.WriteOptio
 	return nil
 }
 
-// linePrecision reads the whole file, and returns the unit of its timestamps.
-func (j *Job) linePrecision(read func(string, func(stamped) error) error, database, epoch string) (string, error) {
+// surveyLines shows the whole file to a dump, and returns the unit of its timestamps.
+func (j *Job) surveyLines(read func(string, func(stamped) error) error, epoch string, found *dump) (string, error) {
 	const units = "s, ms, us or ns"
 	if epoch == parse.Excel {
 		return "", errors.New("for line protocol, --epoch is " + units)
 	}
 	var stamps parse.EpochRange
-	var where lineContext
 	statements := false
 	err := read(reader.Checking, func(l stamped) error {
-		if next := where.after(l.Text); next != where {
-			where = next
-			_, err := where.bucket(database)
-			return err
-		}
+		found.observe(l.Line)
 		if t, err := strconv.ParseInt(string(l.stamp), 10, 64); err == nil && !l.stampCut {
 			stamps.Add(float64(t), l.Number)
 		}

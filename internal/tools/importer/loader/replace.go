@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
@@ -23,23 +24,34 @@ const (
 // Replacing is the phase in which the points are sent.
 const Replacing = "replacing"
 
+// Replacement is what the user has stated about one.
+type Replacement struct {
+	Confirmed  bool // otherwise the old points are only counted
+	AcrossGaps bool // stored points may go from a gap of the file
+	CutTimes   bool // a series' last time stands for its whole microsecond
+}
+
 // Replace gathers the points that load gives the job, and puts each series in place of the stored points from its first time
-// to its last. Unless it is confirmed, it only counts those. It sends nothing if the file has a value that cannot be
-// stored, since the old point would go with none in its place. Nor does it if stored points lie in a gap of the file,
-// unless acrossGaps is set. progress may be nil.
-func (j *Job) Replace(ctx context.Context, confirmed, acrossGaps bool, load func() error, progress func(phase string, done, total int64)) error {
+// to its last. It sends nothing if the file has a value that cannot be stored, since the old point would go with none in its place.
+// Nor does it, unless told to, if stored points lie in a gap of the file or in the rest of its last microsecond. progress may be nil.
+func (j *Job) Replace(ctx context.Context, how Replacement, load func() error, progress func(phase string, done, total int64)) error {
 	bodies, err := newScratchFile()
 	if err != nil {
 		return err
 	}
 	defer bodies.close()
-	requests, err := j.gather(ctx, load, bodies)
+	requests, err := j.gather(ctx, load, bodies, how.CutTimes)
 	if err != nil || j.Client == nil {
 		return err
 	}
 	for _, r := range requests {
-		for i := 0; i < len(r.gaps) && !acrossGaps; i++ {
+		for i := 0; i < len(r.gaps) && !how.AcrossGaps; i++ {
 			if err := j.checkGaps(ctx, r.gaps[i]); err != nil {
+				return err
+			}
+		}
+		if !how.CutTimes {
+			if err := j.checkTails(ctx, r.tails); err != nil {
 				return err
 			}
 		}
@@ -47,8 +59,11 @@ func (j *Job) Replace(ctx context.Context, confirmed, acrossGaps bool, load func
 	var sent int64
 	for _, r := range requests {
 		asked := &client.Replacement{Points: r.ends, DryRun: true}
-		if confirmed {
+		if how.Confirmed {
 			asked, j.Report.Sent = &client.Replacement{Arrow: r.body}, true
+		}
+		if how.CutTimes && r.tails != nil { // the request has one series
+			asked.Start, asked.End = client.At(time.Unix(0, r.ends[0].T[0])), client.At(time.Unix(0, r.tails[0].T[1]+1))
 		}
 		done, err := j.Client.Replace(ctx, asked)
 		if err != nil {
@@ -62,8 +77,8 @@ func (j *Job) Replace(ctx context.Context, confirmed, acrossGaps bool, load func
 	return nil
 }
 
-// gather returns no requests if some of the file is refused.
-func (j *Job) gather(ctx context.Context, load func() error, bodies *scratchFile) (requests []*request, _ error) {
+// gather returns no requests if some of the file is refused. With singly, each has one series, and so can have its own range.
+func (j *Job) gather(ctx context.Context, load func() error, bodies *scratchFile, singly bool) (requests []*request, _ error) {
 	file, err := newScratchFile()
 	if err != nil {
 		return nil, err
@@ -84,7 +99,7 @@ func (j *Job) gather(ctx context.Context, load func() error, bodies *scratchFile
 				return nil, err
 			}
 			names = names[1:]
-			full = len(names) == 0 || len(r.ends) == mostSeries || r.nameBytes >= mostNameBytes || r.points >= mostPoints ||
+			full = singly || len(names) == 0 || len(r.ends) == mostSeries || r.nameBytes >= mostNameBytes || r.points >= mostPoints ||
 				names[0].Device != name.Device && (r.points >= cmp.Or(j.RequestSize, 4*client.DefaultBatchPoints) || len(r.ends) >= mostSeries/2)
 		}
 		if err := r.out.Close(); err != nil {
@@ -104,6 +119,7 @@ type request struct {
 	body              *io.SectionReader
 	ends              []client.Points // the first and last time of each series, which are all that a count needs
 	gaps              [3][]gap        // each series' first, second and third, since a count takes one span of each
+	tails             []client.Points // the rest of the last microsecond, of each series whose times may have been cut
 	points, nameBytes int
 }
 
@@ -114,6 +130,7 @@ func (r *request) add(j *Job, name series.Series) error {
 		last       spooledPoint
 		first      *int64
 		seen       steps
+		anyNanos   bool
 		of, size   = client.Series{Name: series.Field(name.Name), Labels: maps.Collect(series.Labels(name.Device))}, 0
 		isText, as = series.IsText(name.Name), series.Integer
 	)
@@ -139,6 +156,7 @@ func (r *request) add(j *Job, name series.Series) error {
 		default:
 			seen.add(&last, p)
 		}
+		anyNanos = anyNanos || p.t%microsecond != 0
 		if last, row.T = *p, append(row.T, p.t); isText {
 			row.Text = append(row.Text, p.text)
 		} else {
@@ -157,6 +175,9 @@ func (r *request) add(j *Job, name series.Series) error {
 	}
 	for i, g := range seen.gaps(of) {
 		r.gaps[i] = append(r.gaps[i], g)
+	}
+	if !anyNanos && last.t < math.MaxInt64-microsecond {
+		r.tails = append(r.tails, spanOf(of, last.t+1, last.t+microsecond-1))
 	}
 	r.ends, r.nameBytes = append(r.ends, spanOf(of, *first, last.t)), r.nameBytes+len(name.Name)+len(name.Device)
 	return flush()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -121,8 +122,8 @@ func (w *shapeWatch) check() error {
 	if doubt.Line == 0 || w.RaggedRows {
 		return nil
 	}
-	return fmt.Errorf("line %d has %s, so its values may stand in the wrong columns: pass --ragged-rows if such rows only have "+
-		"fewer or more empty cells at their end, or else correct the file", doubt.Line, doubt.Text)
+	return ask.For("--ragged-rows", "", fmt.Errorf("line %d has %s, so its values may stand in the wrong columns: pass --ragged-rows if such rows only have "+
+		"fewer or more empty cells at their end, or else correct the file", doubt.Line, doubt.Text))
 }
 
 // mayBeShifted clears short rows that lack only remarks, and long ones whose empty end cannot have been pushed out of the last column.

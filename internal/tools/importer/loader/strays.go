@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 )
 
 // A series replaces all from its first time to its last, so one wrong time could erase years. Such a time lies beyond
@@ -97,4 +98,20 @@ func (j *Job) checkGaps(ctx context.Context, gaps []gap) error {
 		return err
 	}
 	return j.checkGaps(ctx, gaps[len(gaps)/2:])
+}
+
+const microsecond = int64(time.Microsecond)
+
+// checkTails fails if the cluster has points just after the last of a series. Where a program has cut the times of an export to
+// microseconds, that is the old last point, which would stay beside its correction.
+func (j *Job) checkTails(ctx context.Context, tails []client.Points) error {
+	if len(tails) == 0 {
+		return nil
+	}
+	found, err := j.Client.Replace(ctx, &client.Replacement{Points: tails, DryRun: true})
+	if err != nil || found.OldPoints == 0 {
+		return err
+	}
+	return ask.For("--cut-times", "", fmt.Errorf("in %d series, a stored point lies less than a microsecond after the file's last, so a program "+
+		"such as DuckDB may have cut the times: pass --cut-times to replace such points too, or add them to the file to keep them", found.OldSeries))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -144,8 +145,8 @@ func (w *tagWatch) check(report *Report) error {
 		switch {
 		case w.empty[i] == 0 || w.Columns[c].Role != mapping.Label:
 		case w.Columns[c].Empty == "" && w.last[i] != "":
-			return fmt.Errorf("%s %d has no %q, which other rows have: pass --empty-tag above if it goes with the name above it, "+
-				"or --empty-tag none if its series lack that label", w.file.Unit, w.empty[i], w.NameOf(c))
+			return ask.For("--empty-tag", string(mapping.TagAbove), fmt.Errorf("%s %d has no %q, which other rows have: pass --empty-tag above if it goes with the name above it, "+
+				"or --empty-tag none if its series lack that label", w.file.Unit, w.empty[i], w.NameOf(c)))
 		case !w.exact:
 			report.note("%s %d is the first with an empty %q; such rows go to series without that label", w.file.Unit, w.empty[i], w.NameOf(c))
 		}
@@ -153,8 +154,8 @@ func (w *tagWatch) check(report *Report) error {
 	switch {
 	case w.SkipTagCheck:
 	case w.twin.Line > 0:
-		return fmt.Errorf("%s %d: %s, but would be another series: spell them alike, or pass --skip-tag-check if they are two devices",
-			w.file.Unit, w.twin.Line, w.twin.Text)
+		return ask.For("--skip-tag-check", "", fmt.Errorf("%s %d: %s, but would be another series: spell them alike, or pass --skip-tag-check if they are two devices",
+			w.file.Unit, w.twin.Line, w.twin.Text))
 	case w.marked.Line > 0 && w.unmarked.Line > 0 && w.file.Headings == nil:
 		return fmt.Errorf("%s %d starts with %.40q, so it may be a comment or a row of data: remove it, or pass --skip-tag-check if it is data",
 			w.file.Unit, w.marked.Line, w.marked.Text)

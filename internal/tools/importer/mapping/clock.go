@@ -7,12 +7,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
 )
 
 // Misfit is a time that the mapping leaves open or contradicts. Others may be read wrongly for the same reason, so it stops the import.
 type Misfit struct{ error }
+
+// Unwrap returns the cause.
+func (m Misfit) Unwrap() error { return m.error }
 
 // ZoneAdvice ends a message about a zone that is not clear.
 const ZoneAdvice = "pass --timezone, with an offset such as -07:00 if the clock never changed, or else a name such as America/Denver"
@@ -110,11 +114,11 @@ func (t *Time) checkDate(st *parse.Stamp, s string) error {
 		if at := strings.LastIndexByte(s, '-'); at > 0 && len(s)-at <= len("-07:00") {
 			offset = "; if the second is an offset from UTC, pass a --time-format such as '2006-01-02 15:04-07:00', and a --time-column for each column"
 		}
-		return Misfit{fmt.Errorf("holds two times, a start and an end: pass --span-start to store each row at its start%s", offset)}
+		return Misfit{ask.For("--span-start", "", fmt.Errorf("holds two times, a start and an end: pass --span-start to store each row at its start%s", offset))}
 	case open && st.ShortYear:
-		return Misfit{errors.New("is ambiguous, because any of its numbers may be the year: pass --day-first or --month-first if the year is last, or else --time-format")}
+		return Misfit{ask.For("--day-first", "", errors.New("is ambiguous, because any of its numbers may be the year: pass --day-first or --month-first if the year is last, or else --time-format"))}
 	case open && st.Day != st.Month:
-		return Misfit{errors.New("has a day/month order that is ambiguous, and nothing settles it: pass --day-first or --month-first")}
+		return Misfit{ask.For("--day-first", "", errors.New("has a day/month order that is ambiguous, and nothing settles it: pass --day-first or --month-first"))}
 	case !st.Valid() && t.DateOrder == MonthFirst:
 		return Misfit{errors.New("does not have the month first: pass --day-first")}
 	case !st.Valid():

@@ -163,6 +163,7 @@ func (m *Mapping) Check() error {
 		return fmt.Errorf(`the mapping is a draft: settle this, and remove "unsettled": %s`, m.Unsettled)
 	}
 	err := cmp.Or(oneOf("format", m.Format, reader.Delimited, reader.Workbook, reader.Parquet),
+		oneOf("escape", m.Escape, "", reader.Backslash, reader.NoEscape),
 		oneOf("marks", m.Marks, "", TextMarks, EmptyMarks), m.checkColumns(), m.Time.check(m.With(When)))
 	switch values, names := m.With(Value), m.With(Name, Series); {
 	case err != nil:

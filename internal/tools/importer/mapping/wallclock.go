@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 )
 
 // wallClock turns readings of a local clock into instants.
@@ -49,8 +51,8 @@ func (c *wallClock) instant(wall time.Time, device []byte) (time.Time, error) {
 	case c.repeated == First, t.Equal(late):
 		return t, nil
 	}
-	return t, Misfit{fmt.Errorf("is ambiguous in %s, because that hour is repeated when the clocks go back at the end of summer time. "+
-		"Pass --repeated-hour in-order if the rows are oldest first and hold both passes, or --repeated-hour first or second", c.zone)}
+	return t, Misfit{ask.For("--repeated-hour", string(InOrder), fmt.Errorf("is ambiguous in %s, because that hour is repeated when the clocks go back at the end of summer time. "+
+		"Pass --repeated-hour in-order if the rows are oldest first and hold both passes, or --repeated-hour first or second", c.zone))}
 }
 
 func (c *wallClock) inOrder(t, late time.Time, device []byte) (time.Time, error) {

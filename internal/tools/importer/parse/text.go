@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 )
 
 const clockText = `\d\d?:\d\d(:\d\d([.,]\d+)?)?`
@@ -62,7 +64,7 @@ func SplitAnyhow(line string) []string {
 // CheckText keeps wrongly decoded text out of series' names, where it would stay for good.
 func CheckText(s string) error {
 	if strings.ContainsRune(s, utf8.RuneError) {
-		return fmt.Errorf("%.80q is not UTF-8: pass the file's encoding, such as --encoding windows-1252", s)
+		return ask.For("--encoding", "windows-1252", fmt.Errorf("%.80q is not UTF-8: pass the file's encoding, such as --encoding windows-1252", s))
 	}
 	return nil
 }

@@ -47,12 +47,13 @@ func (l *recordLimit) Read(p []byte) (int, error) {
 
 // Records calls visit with each record of delimited text.
 func Records(text io.Reader, delimiter rune, visit func(*Row) error) error {
-	return dialect{delimiter: delimiter}.records(text, visit)
+	return dialect{delimiter: delimiter, escape: NoEscape}.records(text, visit)
 }
 
 // dialect is how text is split into cells.
 type dialect struct {
 	delimiter rune
+	escape    Escape
 	// A program wrote it, so that a quote after spaces opens no cell, and every CR is part of one if its lines end without one.
 	ownSpaces, ownReturns bool
 	typed                 bool // its rows end in an export's type and text
@@ -64,6 +65,10 @@ const hiddenReturn = "\xff"
 func (d dialect) records(text io.Reader, visit func(*Row) error) error {
 	if d.ownReturns {
 		text = transform.NewReader(text, replaceReturns{with: hiddenReturn})
+	}
+	if d.escape == Backslash {
+		spelled := string(d.delimiter)
+		text = transform.NewReader(text, &unescape{delimiter: spelled[len(spelled)-1]})
 	}
 	var raw rawText
 	if !d.ownSpaces {
@@ -82,6 +87,11 @@ func (d dialect) records(text io.Reader, visit func(*Row) error) error {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("after line %d: %w", r.Line, err)
+		}
+		if d.escape == "" && !d.ownSpaces {
+			if err := checkNoEscapes(raw.Bytes()[:in.InputOffset()-start], in); err != nil {
+				return err
+			}
 		}
 		if r.secondQuoted = len(cells) >= 3 && len(cells) <= 5; r.secondQuoted {
 			_, second := in.FieldPos(1)
@@ -157,7 +167,7 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 		ending = nil
 	}
 	crlf := bytes.HasSuffix(ending, []byte("\r\n")) || bytes.Contains(head, []byte("\"\r\n"))
-	d := dialect{delimiter: t.Delimiter, typed: ending != nil, ownSpaces: ending != nil}
+	d := dialect{delimiter: t.Delimiter, escape: how.Escape, typed: ending != nil, ownSpaces: ending != nil}
 	d.ownReturns = d.typed && !crlf && !exportStart.Match(head) // an export escapes its CRs
 	t.Rows = func(phase string, visit func(*Row) error) error {
 		return s.readText(phase, how.Encoding, func(text io.Reader) error {

@@ -43,8 +43,12 @@ func (s *Source) openParquet(skipped []string) (t *Table, err error) {
 	if err = checkFooter(s.file, s.size); err == nil {
 		p.file, err = openParquetFile(s.file, s.size)
 	}
+	var durations map[string]int
 	if err == nil {
-		t = p.describe(skipped)
+		durations, err = durationColumns(p.file)
+	}
+	if err == nil {
+		t = p.describe(skipped, durations)
 		err = p.checkPages()
 	}
 	if err == nil {
@@ -59,23 +63,32 @@ func (s *Source) openParquet(skipped []string) (t *Table, err error) {
 }
 
 // describe reads the schema, and chooses the columns to decode.
-func (p *parquetReader) describe(skipped []string) *Table {
-	t, schema := &Table{Rows: p.read, Unit: "row", Index: pandasIndexColumns(p.file)}, p.file.Schema()
+func (p *parquetReader) describe(skipped []string, durations map[string]int) *Table {
+	t, schema := &Table{Rows: p.read, Unit: "row", Unreadable: map[int]string{}}, p.file.Schema()
+	frame := readPandasFrame(p.file)
+	t.Index = frame.indexColumns()
+	opaque := frame.opaqueColumns()
 	_, named := schema.Lookup("name")
 	_, valued := schema.Lookup("value")
 	p.verbatim = named && valued
 	for c, path := range schema.Columns() {
 		leaf, _ := schema.Lookup(path...)
 		name, typ := strings.Join(path, "."), leaf.Node.Type()
-		// The library does not pass on that two bytes are a float16.
-		if leaf.MaxRepetitionLevel > 0 || typ.Kind() == parquet.FixedLenByteArray && typ.Length() == 2 && !isDecimal(typ) {
-			name, t.Unreadable = path[0], append(t.Unreadable, c)
+		spell, what := spelling(typ), cmp.Or(opaque[name], opaqueType(typ))
+		decimals, isDuration := durations[name]
+		if isDuration && isInteger(typ) {
+			spell, what, t.Durations = spellSeconds(decimals), "", append(t.Durations, c)
+		}
+		if leaf.MaxRepetitionLevel > 0 {
+			name, t.Unreadable[c] = path[0], "lists or maps"
+		} else if what != "" {
+			t.Unreadable[c] = what
 		} else if !slices.Contains(skipped, name) {
 			p.columns = append(p.columns, parquetColumn{
-				index: c, kind: typ.Kind(), spell: spelling(typ), levelBits: bits.Len(uint(leaf.MaxDefinitionLevel)),
+				index: c, kind: typ.Kind(), spell: spell, levelBits: bits.Len(uint(leaf.MaxDefinitionLevel)),
 			})
 		}
-		if t.Headings = append(t.Headings, name); isInteger(typ) {
+		if t.Headings = append(t.Headings, name); isInteger(typ) && !isDuration {
 			t.Integers = append(t.Integers, c)
 		} else if typ.Kind() == parquet.ByteArray && !isDecimal(typ) {
 			t.Strings = append(t.Strings, c)
@@ -97,21 +110,6 @@ func (p *parquetReader) readExportMarks(t *Table) error {
 		}
 	}
 	return nil
-}
-
-// pandasIndexColumns returns the columns that pandas made of a data frame's index.
-func pandasIndexColumns(file *parquet.File) (names []string) {
-	var frame struct {
-		Index []any `json:"index_columns"`
-	}
-	text, _ := file.Lookup("pandas")
-	_ = json.Unmarshal([]byte(text), &frame) // without it, there is no index
-	for _, column := range frame.Index {
-		if name, ok := column.(string); ok { // a range is described, and not stored
-			names = append(names, name)
-		}
-	}
-	return names
 }
 
 // recoverDamage turns a library's panics on damaged files into errors.

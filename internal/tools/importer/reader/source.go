@@ -36,6 +36,7 @@ type Source struct {
 	ctx      context.Context
 	file     *os.File
 	size     int64
+	sheet    *Table // once a workbook is open, its sheet has taken the file's place
 	Stem     string // the base name less its extensions
 	progress func(phase string, done, total int64)
 }
@@ -205,6 +206,9 @@ var linePoint = regexp.MustCompile(`^(\\.|[^ ,\\])+(,(\\.|[^ ,=\\])+=(\\.|[^ ,\\
 
 // Format tells the formats apart by content, since names like .txt and .dat say nothing.
 func (s *Source) Format(encodingName string) (Format, error) {
+	if s.sheet != nil {
+		return Workbook, nil
+	}
 	head, err := s.head(encodingName)
 	starts := func(magic string) bool { return bytes.HasPrefix(head, []byte(magic)) }
 	switch {

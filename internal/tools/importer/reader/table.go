@@ -176,10 +176,12 @@ type Table struct {
 
 	SheetsLeftOut []string // those of a workbook that hold no data
 
-	Formulas   int   // how many cells of a sheet are
-	Integers   []int // the columns that the file declares as such
-	Strings    []int // likewise
-	Unreadable []int // the columns of lists, maps or float16
+	Formulas  int   // how many cells of a sheet are
+	Integers  []int // the columns that the file declares as such
+	Strings   []int // likewise
+	Durations []int // likewise; their cells are in seconds
+	// Unreadable says what each column holds whose type has no meaning as a cell.
+	Unreadable map[int]string
 	// These hold the last row in which each column of a sheet has such a cell.
 	Uncalculated, MergedDown, MergedNumbers map[int]int
 }
@@ -190,6 +192,7 @@ type Settings struct {
 	Sheet     string `json:"sheet,omitempty"`    // by default the only one with data
 	Encoding  string `json:"encoding,omitempty"` // a WHATWG name; UTF-8 by default, and a byte-order mark overrides it
 	Delimiter string `json:"delimiter,omitempty"`
+	Escape    Escape `json:"escape,omitempty"`
 }
 
 // Table opens the file as one. The columns with the skipped headings need not be decoded.
@@ -198,7 +201,12 @@ func (s *Source) Table(how Settings, skipped []string) (*Table, error) {
 	case Parquet:
 		return s.openParquet(skipped)
 	case Workbook:
-		return s.openWorkbook(how.Sheet)
+		if s.sheet != nil {
+			return s.sheet, nil
+		}
+		sheet, err := s.openWorkbook(how.Sheet)
+		s.sheet = sheet
+		return sheet, err
 	}
 	return s.openDelimited(how)
 }

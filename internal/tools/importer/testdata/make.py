@@ -2,6 +2,8 @@
 
 import duckdb
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 times = pd.to_datetime(["2024-03-20 09:05", "2024-03-21 14:30"])
 frame = pd.DataFrame({"saved": times + pd.Timedelta(days=9), "kw": [1.5, 2.5]})
@@ -16,3 +18,11 @@ duckdb.sql("""
           FROM range(300) AS r(i))
     TO 'wide_deltas.parquet' (PARQUET_VERSION v2)
 """)
+
+clock = {"time": times, "kw": [1.5, 2.5]}
+stops = {unit: pa.array([30, 90], pa.duration(unit)) for unit in ("s", "ms", "us", "ns")}
+trips = pa.StructArray.from_arrays([stops["ms"]], ["length"])
+pq.write_table(pa.table({"time": times, **{"stop_" + unit: v for unit, v in stops.items()}, "trip": trips}), "durations.parquet")
+pd.DataFrame({**clock, "month": times.to_period("M")}).to_parquet("periods.parquet")
+duckdb.register("readings", pd.DataFrame(clock))
+duckdb.sql("COPY (SELECT *, INTERVAL 30 SECOND AS span FROM readings) TO 'interval.parquet'")
