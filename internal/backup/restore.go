@@ -35,6 +35,9 @@ func (a *action) restore(ctx context.Context) error {
 		return err
 	}
 	return a.withBackup(ctx, func(c *archive.Backup) error {
+		if err := a.checkVersion(ctx, c, &steps); err != nil {
+			return err
+		}
 		if len(steps.Selectors) == 0 {
 			return a.restoreAll(ctx, c, steps, epoch)
 		}
@@ -43,6 +46,9 @@ func (a *action) restore(ctx context.Context) error {
 }
 
 func (a *action) restoreSome(ctx context.Context, c *archive.Backup, steps stepRequest, epoch uint64) error {
+	if err := a.adoptFields(ctx, c, &steps); err != nil {
+		return err
+	}
 	a.changed = true
 	attempt := cmp.Or(a.req.Attempt, strconv.FormatUint(a.Runtime.Rand(), 10))
 	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = attempt })
@@ -209,9 +215,14 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*re
 			return err
 		}
 		if t.Restore == before {
+			told := *t // so that a refusal changes nothing
+			if err := restoreMetadata(&told, c); err != nil {
+				return err
+			}
 			if err := retention.Restore(t, c.ID, c.Rules()); err != nil { // the last check, since rules can be set until now
 				return err
 			}
+			t.Metadata = told.Metadata
 			t.Restore, t.LeftBehind = cluster.Restore{Backup: c.ID, Run: t.Version, Unfinished: true}, ""
 			t.SliceNanos = slice
 		}

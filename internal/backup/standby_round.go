@@ -53,7 +53,7 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 	if b.Mark().Source == sb.LastShown().Source {
 		goal.Clock = max(goal.Clock, sb.Shown.Clock)
 	}
-	return f.attempt(ctx, a, sb, b.Mark(), func(round *cluster.Round) matchRequest {
+	return f.attempt(ctx, a, sb, b.Mark(), b.Told(), func(round *cluster.Round) matchRequest {
 		if round.Goal.Backup != b.ID {
 			round.Goal, round.Strayed = goal, round.Goal.Backup != ""
 		}
@@ -63,7 +63,7 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 
 // retreat undoes an unfinished round. It needs no store.
 func (f *follower) retreat(ctx context.Context, a *action, sb *cluster.Standby) error {
-	return f.attempt(ctx, a, sb, sb.LastShown(), func(round *cluster.Round) matchRequest {
+	return f.attempt(ctx, a, sb, sb.LastShown(), sb.Round.Metadata, func(round *cluster.Round) matchRequest {
 		round.Goal, round.Strayed = sb.Shown, true
 		want := side{Edition: round.Goal, Cut: round.Cut, Generation: round.Generation}
 		want.Edition.Backup = ""
@@ -71,8 +71,10 @@ func (f *follower) retreat(ctx context.Context, a *action, sb *cluster.Standby) 
 	})
 }
 
-// attempt tries to finish a round, which it begins if there is none. aim sets its goal, which has that mark.
-func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, mark cluster.BackupMark, aim func(*cluster.Round) matchRequest) error {
+// attempt tries to finish a round, which it begins if there is none. aim sets its goal, which has that mark and that metadata.
+func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, mark cluster.BackupMark, told *cluster.Metadata,
+	aim func(*cluster.Round) matchRequest,
+) error {
 	if sb.Round == nil { // a snapshot is slower to read once its heads have been sealed
 		limited, cancel := f.Runtime.WithTimeout(ctx, briefly)
 		_ = f.Leaders.Seal(limited)
@@ -94,6 +96,10 @@ func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, 
 		if round.Goal.Clock < next.Clock { // the groups must take again what they have expired
 			t.RetentionResets++
 		}
+		if next.Round == nil {
+			round.Metadata = t.Metadata.WithoutPast()
+		}
+		t.SetMetadata(told.AllFields(), told.LabelsOfDevices()) // with the rules, since a hold of forever spares values from those
 		next.Round, next.Epoch, next.Clock = &round, max(next.Epoch+1, before.Cut.Clock()), round.Goal.Clock
 		t.Retention, t.Suspended = round.Goal.Retention, round.Goal.Suspended
 	})

@@ -88,7 +88,7 @@ func (q *query) openSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	metadata, known := q.topo.Metadata.At(s.revision)
+	metadata, known := q.topo.MetadataAt(s.revision)
 	if !known {
 		return cluster.Errorf(cluster.SnapshotExpired, "snapshot: the cluster no longer knows the holds and the labels of devices that it had then")
 	}
@@ -108,7 +108,7 @@ func (q *query) freshSnapshot(ctx context.Context) (snapshot, error) {
 		return snapshot{}, unavailable("this cluster is a standby that has no whole backup yet", q.wholeScope())
 	case then.StandbyRound() != nil:
 		round := then.StandbyRound()
-		return snapshot{round.Cut, round.Generation, then.Metadata.RevisionNumber()}, nil
+		return snapshot{round.Cut, round.Generation, round.Metadata.RevisionNumber()}, nil
 	}
 	return snapshot{latest, then.Generation(), then.Metadata.RevisionNumber()}, nil
 }

@@ -37,6 +37,8 @@ type Backup struct {
 	Retention []Rule          `json:"retention"`
 	Expiring  bool            `json:"expiring,omitempty"` // none of those rules was suspended
 	Groups    []Group         `json:"groups"`
+	// Metadata is nil unless the cluster was told something of fields or devices. Read it with Told.
+	Metadata *Metadata `json:"metadata,omitempty"`
 	// FirstGroups is that of cluster.Homes, if the cluster was in the middle of doubling its groups.
 	FirstGroups int `json:"first_groups,omitempty"`
 	// Placement says which group has each device, unless they go by hash.
@@ -51,8 +53,13 @@ type Backup struct {
 	Snapshot uint64 `json:"snapshot,string,omitempty"`
 }
 
-// VersionOf returns the Version of a cluster's backups. No later one has brought anything that a backup holds.
-func VersionOf(t *cluster.Topology) cluster.Version { return min(t.InUse(), cluster.Version5) }
+// VersionOf returns the Version of a cluster's backups. Version6 brought nothing that a backup holds.
+func VersionOf(t *cluster.Topology) cluster.Version {
+	if t.Has(cluster.Version7) {
+		return cluster.Version7
+	}
+	return min(t.InUse(), cluster.Version5)
+}
 
 // Rule is a cluster.RetentionRule, as a Backup spells it.
 type Rule struct {
@@ -177,6 +184,9 @@ func DecodeBackup(data []byte) (*Backup, error) {
 		if r.KeepNanos < 0 {
 			return nil, errors.New("a retention rule is negative")
 		}
+	}
+	if err := b.checkMetadata(); err != nil {
+		return nil, err
 	}
 	return b, nil
 }

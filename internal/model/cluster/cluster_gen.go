@@ -3278,26 +3278,52 @@ func (z RetentionRule) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Round) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
-	// string "Goal"
-	o = append(o, 0x84, 0xa4, 0x47, 0x6f, 0x61, 0x6c)
-	o, err = z.Goal.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Goal")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(5)
+	var zb0001Mask uint8 /* 5 bits */
+	_ = zb0001Mask
+	if z.Metadata == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10
 	}
-	// string "Cut"
-	o = append(o, 0xa3, 0x43, 0x75, 0x74)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Cut)))
-	for za0001 := range z.Cut {
-		o = msgp.AppendUint64(o, z.Cut[za0001])
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Goal"
+		o = append(o, 0xa4, 0x47, 0x6f, 0x61, 0x6c)
+		o, err = z.Goal.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Goal")
+			return
+		}
+		// string "Cut"
+		o = append(o, 0xa3, 0x43, 0x75, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Cut)))
+		for za0001 := range z.Cut {
+			o = msgp.AppendUint64(o, z.Cut[za0001])
+		}
+		// string "Generation"
+		o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
+		o = msgp.AppendUint64(o, z.Generation)
+		// string "Strayed"
+		o = append(o, 0xa7, 0x53, 0x74, 0x72, 0x61, 0x79, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.Strayed)
+		if (zb0001Mask & 0x10) == 0 { // if not omitted
+			// string "Metadata"
+			o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x61, 0x64, 0x61, 0x74, 0x61)
+			if z.Metadata == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Metadata.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Metadata")
+					return
+				}
+			}
+		}
 	}
-	// string "Generation"
-	o = append(o, 0xaa, 0x47, 0x65, 0x6e, 0x65, 0x72, 0x61, 0x74, 0x69, 0x6f, 0x6e)
-	o = msgp.AppendUint64(o, z.Generation)
-	// string "Strayed"
-	o = append(o, 0xa7, 0x53, 0x74, 0x72, 0x61, 0x79, 0x65, 0x64)
-	o = msgp.AppendBool(o, z.Strayed)
 	return
 }
 
@@ -3356,6 +3382,23 @@ func (z *Round) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Strayed")
 				return
 			}
+		case "Metadata":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Metadata = nil
+			} else {
+				if z.Metadata == nil {
+					z.Metadata = new(Metadata)
+				}
+				bts, err = z.Metadata.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Metadata")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3370,7 +3413,12 @@ func (z *Round) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Round) Msgsize() (s int) {
-	s = 1 + 5 + z.Goal.Msgsize() + 4 + msgp.ArrayHeaderSize + (len(z.Cut) * (msgp.Uint64Size)) + 11 + msgp.Uint64Size + 8 + msgp.BoolSize
+	s = 1 + 5 + z.Goal.Msgsize() + 4 + msgp.ArrayHeaderSize + (len(z.Cut) * (msgp.Uint64Size)) + 11 + msgp.Uint64Size + 8 + msgp.BoolSize + 9
+	if z.Metadata == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Metadata.Msgsize()
+	}
 	return
 }
 

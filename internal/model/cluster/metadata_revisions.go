@@ -46,6 +46,22 @@ func (m *Metadata) At(revision uint64) (_ *Metadata, known bool) {
 	return nil, false
 }
 
+// WithoutPast returns only the present revision.
+func (m *Metadata) WithoutPast() *Metadata {
+	if m == nil {
+		return nil
+	}
+	return &Metadata{Fields: m.Fields, DeviceLabels: m.DeviceLabels, Revision: m.Revision}
+}
+
+// MetadataAt is Metadata.At, but never forgets the revision that a standby shows during a round.
+func (t *Topology) MetadataAt(revision uint64) (_ *Metadata, known bool) {
+	if round := t.StandbyRound(); round != nil && round.Metadata.RevisionNumber() == revision {
+		return round.Metadata, true
+	}
+	return t.Metadata.At(revision)
+}
+
 // SetMetadata gives an unpublished topology sorted fields and labels, as a new revision if they differ from its own.
 func (t *Topology) SetMetadata(fields []Field, deviceLabels []string) {
 	old, next := t.Metadata, &Metadata{Fields: fields, DeviceLabels: deviceLabels, Revision: t.Version}

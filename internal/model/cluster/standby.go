@@ -71,6 +71,8 @@ type Round struct {
 	Generation uint64
 	// Strayed says that the groups may have points of neither edition.
 	Strayed bool
+	// Metadata is that of the snapshot. The topology's own is already the goal's.
+	Metadata *Metadata `msg:",omitempty"`
 }
 
 // StandbyRound returns the round that is under way, if any.

@@ -1,7 +1,5 @@
 package series
 
-import "strings"
-
 // Type is how a series' values were written. Integers are stored as floats, and one series may get both. It is an
 // Integer only while it has got no other.
 type Type uint8
@@ -48,7 +46,12 @@ func IsText[Text string | []byte](name Text) bool {
 }
 
 // Field returns a name as users know it.
-func Field(name string) string { return strings.TrimSuffix(name, TextMark) }
+func Field(name string) string {
+	if IsText(name) || IsStale(name) {
+		return name[:len(name)-1]
+	}
+	return name
+}
 
 // Text returns the series of the same field's text.
 func (s Series) Text() Series { return Series{Field(s.Name) + TextMark, s.Device} }
@@ -56,7 +59,7 @@ func (s Series) Text() Series { return Series{Field(s.Name) + TextMark, s.Device
 // Numbers returns that of its numbers.
 func (s Series) Numbers() Series { return Series{Field(s.Name), s.Device} }
 
-// Kinds says which of a field's two series a selector, or a name without the TextMark, stands for.
+// Kinds says which of a field's series a selector, or a name without a mark, stands for.
 type Kinds uint8
 
 // The choices.
@@ -65,4 +68,5 @@ const (
 	OnlyText
 	NumbersElseText // text only of a field that has no numbers
 	NumbersAndText
+	OnlyStale // its stale markers, which none of the others brings; it is for exports, and needs cluster.Version7
 )
