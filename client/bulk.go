@@ -67,7 +67,7 @@ func pointCount(batch []Points) (n int) {
 
 func headerOf(batch []Points) (h arrowio.Header) {
 	for _, p := range batch {
-		h.Types, h.Text = h.Types || p.Integer, h.Text || p.Text != nil
+		h.Types, h.Text = h.Types || p.Integer || p.Type == Stale, h.Text || p.Text != nil
 	}
 	return h
 }

@@ -125,7 +125,11 @@ func (e *Export) open() error {
 		}
 		e.stop = e.client.watch(r)
 		e.in, err = arrowio.NewReader(bufio.NewReader(r.stream))
-		if err == nil || !e.mayResume() {
+		if err == nil {
+			e.in.TakesMarkers = true
+			return nil
+		}
+		if !e.mayResume() {
 			return err
 		}
 	}

@@ -29,19 +29,27 @@ const (
 	Number Type = "number"
 	Text   Type = "text"
 	All    Type = "all"
+	// Stale is the field's stale markers from Prometheus, as points with the value 0. Only Export, bulk writes and Replace take
+	// it, so that a series can be copied with the ends of its values. All does not include it.
+	Stale Type = "stale"
 )
 
 func publicSeries(s series.Series) Series {
 	public := Series{Name: series.Field(s.Name), Labels: maps.Collect(series.Labels(s.Device))}
 	if series.IsText(s.Name) {
 		public.Type = Text
+	} else if series.IsStale(s.Name) {
+		public.Type = Stale
 	}
 	return public
 }
 
 func (s Series) canonical() series.Series {
-	if s.Type == Text {
+	switch s.Type {
+	case Text:
 		s.Name += series.TextMark
+	case Stale:
+		s.Name += series.StaleMark
 	}
 	return series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
 }

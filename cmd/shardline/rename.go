@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/chart"
+	versions "github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/tools/rename"
 	"github.com/shardline/shardline/internal/tools/render"
@@ -85,6 +86,11 @@ func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 	if change.Retention, err = node.Retention(ctx, nil); err != nil {
 		return err
 	}
+	version, err := node.Version(ctx, nil)
+	if err != nil {
+		return err
+	}
+	change.Markers = version.InUse >= int(versions.Version7)
 	moves, err := change.Plan(ctx, cluster)
 	switch {
 	case err != nil:
@@ -94,6 +100,7 @@ func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 		return nil
 	case !c.Yes:
 		fmt.Println("This would move", describeMoves(moves))
+		moves = ofPoints(moves)
 		for _, m := range moves[:min(len(moves), 3)] {
 			fmt.Println("  " + render.Plain(fmt.Sprint(m.From, " to ", m.To)))
 		}
@@ -113,7 +120,7 @@ func moveAll(ctx context.Context, cluster *client.Client, change *rename.Change,
 	if err := job.Run(ctx, moves); err != nil {
 		return fmt.Errorf("%w\nNothing is lost, but some points may be under both names. Run the same command again to go on", explain(err))
 	}
-	fmt.Println("Moved", describeLoss(int64(len(moves)), job.Moved))
+	fmt.Println("Moved", describeLoss(int64(len(ofPoints(moves))), job.Moved))
 	change.Merge = true
 	left, err := change.Plan(ctx, cluster)
 	if len(left) > 0 {
@@ -122,7 +129,13 @@ func moveAll(ctx context.Context, cluster *client.Client, change *rename.Change,
 	return explain(err)
 }
 
+// ofPoints leaves out the moves of stale markers.
+func ofPoints(moves []*rename.Move) []*rename.Move {
+	return slices.DeleteFunc(slices.Clone(moves), (*rename.Move).IsOfMarkers)
+}
+
 func describeMoves(moves []*rename.Move) string {
+	moves = ofPoints(moves)
 	var points int64
 	for _, m := range moves {
 		points += m.Points

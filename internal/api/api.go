@@ -61,8 +61,8 @@ type Backend struct {
 	Groups func() int
 	// Homes, if set, says where writes go. Otherwise they go by the hash of their devices.
 	Homes func() cluster.Homes
-	// LacksText, if set, reports that the cluster is known to have a version without text. Strings are then refused.
-	LacksText func() bool
+	// LacksMarkers, if set, reports that the cluster is known to have a version without stale markers. They are then skipped.
+	LacksMarkers func() bool
 	// Health and Ready return nil, or the reason for a 503.
 	Health, Ready func(ctx context.Context) error
 	// Silent, if set, names the nodes that this one cannot reach.
@@ -132,8 +132,8 @@ func newServer(cfg Config) *server {
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
 	cfg.Activity = cmp.Or(cfg.Activity, activity.NewTracker(cfg.Runtime))
-	if cfg.LacksText == nil {
-		cfg.LacksText = func() bool { return false }
+	if cfg.LacksMarkers == nil {
+		cfg.LacksMarkers = func() bool { return false }
 	}
 	if cfg.Line == nil {
 		cfg.Line = write.NewLine(cfg.Runtime, 2, memory.Share{Most: cfg.MemoryBytes / 2, Spare: cfg.Spare}, cfg.Log)
@@ -141,7 +141,7 @@ func newServer(cfg Config) *server {
 	s := &server{Config: cfg, mux: http.NewServeMux(), refusals: refusalLog{log: cfg.Log, period: cmp.Or(cfg.RefusalsEvery, 10*time.Second)}}
 	s.intake = newIntake(&s.Config)
 	s.metrics = newMetrics(s)
-	s.Line.Use(write.Way{Cluster: cfg.Writer, Homes: s.knownHomes, LacksText: cfg.LacksText, Turns: cfg.Turns, Count: s.count, Contain: s.contain})
+	s.Line.Use(write.Way{Cluster: cfg.Writer, Homes: s.knownHomes, LacksMarkers: cfg.LacksMarkers, Turns: cfg.Turns, Count: s.count, Contain: s.contain})
 
 	s.route("/health", "GET", probe, byStep, s.status(cfg.Health, "pass"))
 	s.route("/ready", "GET", probe, byStep, s.status(cfg.Ready, "ready"))

@@ -144,6 +144,10 @@ func (l *loader) read() error {
 		l.readerBytes += bytes
 		return l.makeRoom(0)
 	})
+	if err != nil {
+		return err
+	}
+	rows.TakesMarkers = !l.server.LacksMarkers()
 	for err == nil {
 		var row *chart.Line
 		row, err = rows.Next()

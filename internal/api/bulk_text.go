@@ -11,12 +11,6 @@ import (
 const textStride = 1 << 10
 
 func (l *loader) addText(group cluster.GroupID, s series.Series, t []int64, all []string) error {
-	if l.server.LacksText() {
-		l.refuse(len(t), func() batch.Refusal {
-			return batch.Refusal{Line: l.points + 1, Reason: batch.String, Series: s.String()}
-		})
-		return nil
-	}
 	for len(t) > 0 {
 		n, bytes := 0, int64(0)
 		for ; n < min(len(t), textStride) && t[n] <= batch.MaxTime && spell.Check(all[n]) == nil; n++ {

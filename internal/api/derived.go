@@ -33,8 +33,8 @@ func (l *selectorList) addObject(text []byte, place string) error {
 		return err
 	}
 	switch {
-	case item.Type != "" && (item.Type != "text" || item.Expr != nil):
-		return badField(place+".type", `it can only be "text", and only for a stored series`)
+	case item.Type != "" && (marksByType[item.Type] == "" || item.Expr != nil):
+		return badField(place+".type", `it can only be "text", or in an export "stale", and only for a stored series`)
 	case item.Expr != nil:
 		return l.addDerived(&item, place)
 	case item.Devices != "" || item.Where != "" || item.With != nil || item.Hold != "" || item.Holds != nil:
@@ -43,9 +43,7 @@ func (l *selectorList) addObject(text []byte, place string) error {
 		return fmt.Errorf("a request may name at most %d series", maxExactSeries)
 	}
 	s, err := series.New(item.Name, item.Labels)
-	if item.Type != "" {
-		s = s.Text()
-	}
+	s.Name += marksByType[item.Type]
 	l.scope.Exact = append(l.scope.Exact, s)
 	return err
 }

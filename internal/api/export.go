@@ -82,9 +82,7 @@ func placeOf(text string, scope *chart.Scope) (*chart.Place, error) {
 	if last.Name == "" || scope.Snapshot == "" || last.T < scope.Start || last.T >= scope.End {
 		return nil, badField("after", "it needs a name, a time within the range, and the export's snapshot")
 	}
-	if last.Type == "text" {
-		last.Name += series.TextMark
-	}
+	last.Name += marksByType[last.Type]
 	return &chart.Place{Series: series.Series{Name: last.Name, Device: series.NewDevice(last.Labels)}, T: last.T}, nil
 }
 
@@ -92,15 +90,25 @@ func placeOf(text string, scope *chart.Scope) (*chart.Place, error) {
 // breaks the connection, and leaves the Arrow stream without its end marker.
 func (s *server) export(w *response, r *http.Request) error {
 	body := scopeJSON{Type: r.URL.Query().Get("type")} // where an older node ignores it
+	onlyMarkers := body.Type == "stale"
+	if onlyMarkers {
+		body.Type = ""
+	}
 	scope, _, err := readQuery(s, w, r, &body, body.parse)
 	if err != nil {
 		return err
+	}
+	if onlyMarkers {
+		scope.Kinds = series.OnlyStale
 	}
 	querier, err := s.querier(scope)
 	if err != nil {
 		return err
 	}
 	scope.Client, scope.Types = w.client, r.URL.Query().Get("types") == "true"
+	if scope.NamesMarkers() && (!scope.Types || tableOf(r) != nil) { // or they would pass for zeros
+		return badField("type", "stale markers come only in an export as Arrow, with types=true")
+	}
 	if scope.After, err = placeOf(r.URL.Query().Get("after"), scope); err != nil {
 		return err
 	}

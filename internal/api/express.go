@@ -127,7 +127,7 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 	if c.text = text; c.remote.version == 0 {
 		p.setLines(lines{text, opts})
 	} else {
-		c.remote.data = text
+		c.remote.data, c.remote.markers = text, !s.LacksMarkers()
 		p.setMessage(&c.remote)
 	}
 	if unsure {

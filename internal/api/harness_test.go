@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -142,7 +143,7 @@ func start(t *testing.T, cfg Config) *harness {
 	s.groups.Store(4)
 	check := func(context.Context) error { return s.err }
 	cfg.Backend = Backend{Querier: s, Writer: writetest.Store(s.write), Seal: s.Seal, Groups: func() int { return int(s.groups.Load()) }, Health: check, Ready: check}
-	cfg.LacksText = func() bool { return true }
+	cfg.Strings = cmp.Or(cfg.Strings, "refuse")
 	server := httptest.NewServer(New(cfg))
 	t.Cleanup(server.Close)
 	return &harness{s, t, server.URL}

@@ -60,7 +60,7 @@ func (s *server) lineOptionsOf(r *http.Request) (lineOptions, error) {
 	// Telegraf's v1 output can add only a header, its v3 output only a parameter, and Home Assistant neither.
 	switch choice := cmp.Or(params.Get("strings"), r.Header.Get("X-Shardline-Strings"), s.Strings, "store"); choice {
 	case "store":
-		opts.StoresStrings = func() bool { return !s.LacksText() }
+		opts.StoresStrings = func() bool { return true }
 		return opts, nil
 	case "skip", "refuse":
 		opts.SkipStrings = choice == "skip"

@@ -9,6 +9,9 @@ import (
 
 var kindsByType = map[string]series.Kinds{"number": series.OnlyNumbers, "text": series.OnlyText, "all": series.NumbersAndText}
 
+// marksByType has what the type of one series adds to its name.
+var marksByType = map[string]string{"text": series.TextMark, "stale": series.StaleMark}
+
 // setKinds reads a request's type, which says whether it means the numbers of its fields or their text.
 func setKinds(scope *chart.Scope, stated string, usual series.Kinds) error {
 	kinds, known := kindsByType[stated]

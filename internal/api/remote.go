@@ -22,7 +22,8 @@ type message struct {
 	version  remotewrite.Version
 	database series.Database
 	scope    series.Scope
-	points   int // at a glance
+	markers  bool // the cluster stores stale markers, as far as was known when it came
+	points   int  // at a glance
 }
 
 // errSprawls ends a message that needs far more memory than a glance had shown.
@@ -45,6 +46,7 @@ func (m *message) Fill(b *batch.Builder, report *batch.Report) error {
 func (m *message) decode(b *batch.Builder, report *batch.Report, grown func() error) error {
 	d := decoders.get()
 	d.Version, d.Database, d.Scope, d.Builder, d.Report, d.Grown = m.version, m.database, m.scope, b, report, grown
+	d.Markers = m.markers
 	err := d.Decode(m.data)
 	if len(m.data) <= wholeBytes {
 		decoders.Put(d)
@@ -86,7 +88,7 @@ func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, 
 		return err
 	}
 	defer in.close()
-	in.req.Cost, in.post, m.scope = writeCost(r), p, s.scopeOf(r)
+	in.req.Cost, in.post, m.scope, m.markers = writeCost(r), p, s.scopeOf(r), !s.LacksMarkers()
 	if m.data, err = s.readSnappy(ctx, in, r.ContentLength); err != nil {
 		return err
 	}
@@ -111,7 +113,7 @@ func (m *message) answer(w *response, p *post, err error) error {
 		return err
 	}
 	// A sender takes a count that falls short for lost data, so NaNs count as written.
-	setWritten(w, m.version, p.Stored+p.Report.Skipped)
+	setWritten(w, m.version, p.Stored-p.Report.Markers+p.Report.Skipped)
 	return answerWrite(w, &p.Report)
 }
 

@@ -78,6 +78,7 @@ func (s *server) replace(w *response, r *http.Request) error {
 	if err != nil {
 		return orBadRequest(err, "body")
 	}
+	rows.TakesMarkers = !s.LacksMarkers()
 	asked.Next = func() (*chart.Line, series.Type, error) {
 		row, err := nextReplacing(rows, in)
 		return row, rows.Type, err

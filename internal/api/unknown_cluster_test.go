@@ -1,30 +1,45 @@
 package api
 
 import (
+	"math"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
 )
 
-func TestANodeKeepsTextUntilItKnowsItsCluster(t *testing.T) {
+func TestANodeKeepsStaleMarkersUntilItKnowsItsCluster(t *testing.T) {
+	request := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+		Labels:  []prompb.Label{{Name: "__name__", Value: "up"}},
+		Samples: []prompb.Sample{{Timestamp: 1, Value: 1}, {Timestamp: 2, Value: math.Float64frombits(value.StaleNaN)}, {Timestamp: 3, Value: math.Inf(1)}},
+	}}}
+	message, err := request.Marshal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	body := string(snappy.Encode(nil, message))
 	for _, old := range []bool{false, true} {
 		var joined atomic.Bool
 		h := startAsNode(t, Config{}, func(b *Backend) {
 			failing(nil, &joined)(b)
-			b.LacksText = func() bool { return old && joined.Load() }
+			b.LacksMarkers = func() bool { return old && joined.Load() }
 		})
-		h.want(h.do("POST /write", `m mode="RUN" 1`), 503)
-		h.want(h.sendAndClose("POST /write", "", "m v=1,mode=\"RUN\" 1\nbroken"), 503)
+		h.want(h.do("POST /api/v1/write", body), 503)
+		h.want(h.sendAndClose("POST /api/v1/write", "", body), 503)
 		joined.Store(true)
 		eventually(t, "it is stored", func() bool {
 			return strings.Contains(h.do("GET /metrics", "").body, `writes_total{outcome="stored"} 1`)
 		})
-		points, dropped := 2, `{outcome="dropped"} 0`
+		stored, dropped := 2, `{outcome="dropped"} 0`
 		if old {
-			points, dropped = 1, `{outcome="dropped"} 1`
+			stored, dropped = 1, `{outcome="dropped"} 1`
 		}
-		if h.want(h.do("GET /metrics", ""), 200, dropped, `"refused"} 1`); h.count() != points {
-			t.Errorf("%d points are stored, want %d", h.count(), points)
+		h.want(h.do("GET /metrics", ""), 200, dropped, `"refused"} 1`)
+		if h.want(h.do("POST /api/v1/write", body), 400, `"refused_count":1`); h.count() != stored {
+			t.Errorf("%d points and markers are stored, want %d", h.count(), stored)
 		}
 	}
 }

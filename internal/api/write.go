@@ -69,7 +69,7 @@ func (s *server) await(p *post) error {
 
 // count is for a post that is stored.
 func (s *server) count(p *write.Post) {
-	s.metrics.written.Add(float64(p.Stored - p.Report.Replays))
+	s.metrics.written.Add(float64(max(0, p.Stored-p.Report.Markers-p.Report.Replays))) // a refused marker is taken off twice
 	s.metrics.replayed.Add(float64(p.Report.Replays))
 	s.metrics.refused.Add(float64(p.Report.Refused))
 	s.metrics.skipped.Add(float64(p.Report.Skipped))

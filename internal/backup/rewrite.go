@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/holder"
 )
 
@@ -41,8 +42,20 @@ func (w *rewriter) addFile(ctx context.Context, data []byte) (err error) {
 	if err != nil {
 		return w.unreadable(err)
 	}
+	if err := w.addAll(ctx); err != nil {
+		return err
+	}
+	w.markers = true
+	return w.addAll(ctx)
+}
+
+// addAll writes the file's points, or its stale markers.
+func (w *rewriter) addAll(ctx context.Context) error {
 	for i := range w.source.Runs {
 		for _, one := range w.plan.image.SeriesOf(&w.source.Runs[i]) {
+			if series.IsStale(one.Name.Name) != w.markers {
+				continue
+			}
 			if err := w.add(ctx, &one); err != nil {
 				return err
 			}
@@ -59,6 +72,7 @@ type rewriter struct {
 	builder batch.Builder
 	pending []archive.Series // that have points in builder
 	apart   bool             // it writes one series, and tries that once
+	markers bool             // it writes stale markers, which count only if they find no room
 }
 
 func (w *rewriter) unreadable(err error) error {
@@ -126,6 +140,9 @@ func (w *rewriter) flush(ctx context.Context) error {
 		})
 	}
 	points.Restored -= points.Present + points.Different + points.TooOld + points.NoRoom
+	if w.markers {
+		points = backups.Points{NoRoom: points.NoRoom}
+	}
 	w.mu.Lock()
 	w.reply.Points.Add(points)
 	w.mu.Unlock()
@@ -139,7 +156,7 @@ func (w *rewriter) addApart(ctx context.Context, all []archive.Series) {
 	_ = sched.Each(w.Runtime, len(all), apartWidth, func(i int) error {
 		ctx, cancel := w.Runtime.WithTimeout(ctx, apartLimit)
 		defer cancel()
-		one := &rewriter{step: w.step, source: w.source, file: w.file, apart: true}
+		one := &rewriter{step: w.step, source: w.source, file: w.file, apart: true, markers: w.markers}
 		if ctx.Err() == nil && one.add(ctx, &all[i]) == nil {
 			_ = one.flush(ctx) // the file is reported in any case
 		}

@@ -59,6 +59,9 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 	if err := x.step(ctx, q.openSnapshot); err != nil {
 		return err
 	}
+	if err := q.checkMarkers(); err != nil {
+		return gw.metrics.failed(ctx, err)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	gw.rt.Go(func() { cancel(gw.cfg.Home.KeepHolding(ctx, q.cut, scope.Snapshot == "")) })

@@ -165,6 +165,9 @@ type query struct {
 
 // serve runs a query that has one answer, within its timeout, and counts the outcome.
 func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run func(context.Context, *query) (*Answer, error)) (*Answer, error) {
+	if err := refuseMarkers(scope); err != nil {
+		return nil, gw.metrics.failed(ctx, err)
+	}
 	q, err := gw.begin(ctx, scope)
 	if err != nil {
 		return nil, gw.metrics.failed(ctx, err)

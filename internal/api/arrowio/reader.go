@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +31,8 @@ var ErrInexact = errors.New("an integer that float64 cannot hold exactly")
 type Reader struct {
 	Header Header
 	Type   series.Type // of the row that Next has returned
+	// TakesMarkers lets rows have the type stale. Their names then end with series.StaleMark.
+	TakesMarkers bool
 
 	messages messages
 	ipc      *ipc.Reader
@@ -181,6 +184,11 @@ func (r *Reader) readPoints() (err error) {
 		return fmt.Errorf("an Arrow row of the type %.32q has %d numbers and %d strings: a row has one or the other", stated, len(line.V), len(line.Text))
 	case len(line.T) != len(line.V)+len(line.Text):
 		return fmt.Errorf("an Arrow row has %d times and %d values", len(line.T), len(line.V)+len(line.Text))
+	case stated == staleType && !r.TakesMarkers:
+		return errors.New("an Arrow row has stale markers, which only a bulk write or a replacement takes, once the cluster's upgrade is complete")
+	case stated == staleType && slices.ContainsFunc(line.V, func(v float64) bool { return math.Float64bits(v) != 0 }):
+		return errors.New("an Arrow row of the type stale has a value other than 0")
+	case stated == staleType:
 	case r.index[colV] >= 0 && line.Text == nil && stated != textType:
 		r.Type, err = typeOf(stated, r.column(colV).DataType(), line.V)
 	}
@@ -237,6 +245,9 @@ func (r *Reader) readSeries() (err error) {
 	r.device, err = series.AppendDevice(r.device[:0], r.labels)
 	if err != nil {
 		return err
+	}
+	if r.TakesMarkers && r.index[colType] >= 0 && textAt(r.column(colType), r.row) == staleType {
+		name += series.StaleMark
 	}
 	s := &r.line.Series
 	if s.Name != name {

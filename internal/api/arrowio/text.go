@@ -15,6 +15,8 @@ import (
 
 const (
 	textType = "text"
+	// staleType is that of a row of stale markers, whose values are zeros.
+	staleType = "stale"
 	// batchTextBytes is how many bytes of strings end a row, and a record batch.
 	batchTextBytes = 1 << 20
 )

@@ -85,6 +85,8 @@ func (w *Writer) WriteLine(line *chart.Line) error { return w.writeRow(line, ser
 func (w *Writer) writeRow(line *chart.Line, as series.Type) error {
 	if w.texts.add(line.Text); line.Text != nil {
 		w.types.add([]byte(textType))
+	} else if series.IsStale(line.Series.Name) {
+		w.types.add([]byte(staleType))
 	} else {
 		w.types.add([]byte(as.String()))
 	}

@@ -57,6 +57,9 @@ const (
 	sampleValue, sampleTime                            = 1, 2
 )
 
+// staleNaN is the NaN by which a sender says that a series has ended. Others come from summaries with no observations, for example.
+const staleNaN = 0x7ff0000000000002
+
 var (
 	errDamaged       = errors.New("the body is not a valid remote write message")
 	errTooManyLabels = fmt.Errorf("the series' labels have more than %d bytes in all", MaxLabelBytes)
@@ -67,6 +70,7 @@ type Decoder struct {
 	Version  Version
 	Database series.Database
 	Scope    series.Scope
+	Markers  bool // stale markers are stored
 	Builder  *batch.Builder
 	Report   *batch.Report
 	// Grown is called now and then as the Builder fills. Its error ends the decoding.
@@ -149,12 +153,18 @@ func (d *Decoder) timeSeries(message []byte) error {
 		switch {
 		case f.is(seriesSamples, protowire.BytesType):
 			ms, v, err := readSample(f.bytes)
+			malformed := mistake != nil || ms < math.MinInt64/1_000_000 || ms > batch.MaxTime/1_000_000
+			points := d.Builder.Points()
 			switch {
 			case err != nil:
 				return err
-			case math.IsNaN(v): // a stale marker, or a summary with no observations
+			case math.IsNaN(v): // no value, so nothing to refuse
 				d.Report.Skipped++
-			case mistake != nil || ms < math.MinInt64/1_000_000 || ms > batch.MaxTime/1_000_000:
+				if d.Markers && math.Float64bits(v) == staleNaN && !malformed && !forbidden {
+					d.Builder.AddMarker(name, ms*1e6)
+					d.Report.Markers++
+				}
+			case malformed:
 				refuse(batch.Syntax, nil, "the timestamp does not fit in 64 bits of nanoseconds")
 			case forbidden:
 				refuse(batch.Forbidden, new(ms*1e6), "")
@@ -162,10 +172,10 @@ func (d *Decoder) timeSeries(message []byte) error {
 				refuse(batch.NonFinite, new(ms*1e6), "")
 			default:
 				d.Builder.Add(name, ms*1e6, v)
-				if d.Builder.Points()%4096 == 0 {
-					if err := d.Grown(); err != nil {
-						return err
-					}
+			}
+			if d.Builder.Points() > points && d.Builder.Points()%4096 == 0 {
+				if err := d.Grown(); err != nil {
+					return err
 				}
 			}
 		case d.Version == V1 && f.number == seriesHistogramsV1, d.Version == V2 && f.number == seriesHistogramsV2:

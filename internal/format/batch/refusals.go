@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Reason says why a point, or a whole line, is refused for good.
@@ -47,6 +49,7 @@ type Refusal struct {
 type Report struct {
 	Replays int
 	Skipped int // NaNs in remote write, and strings if the sender asks
+	Markers int // those of the NaNs that are stale markers, and were added to the Builder
 	Refused int
 	First   []Refusal // in line order
 }
@@ -97,7 +100,10 @@ func (r *Report) list(b *Builder, reason Reason, indexes []uint32) {
 	for _, index := range indexes {
 		o := b.Origin(index)
 		refusal := Refusal{Line: o.Line, Reason: reason, Series: o.Series.String(), T: &o.T, position: 2*uint64(index) + 1}
-		if reason == NoRoom {
+		if reason == NoRoom && series.IsStale(o.Series.Name) {
+			refusal.Message = fmt.Sprintf("the index has no room for the stale marker of %.200s, so its last value goes on holding: "+
+				"raise --memory or add nodes", refusal.Series)
+		} else if reason == NoRoom {
 			refusal.Message = fmt.Sprintf("the index has no room for %.200s or for its time: check the sender's clock and labels, "+
 				"or raise --memory or add nodes", refusal.Series)
 		}
@@ -110,6 +116,7 @@ func (r *Report) list(b *Builder, reason Reason, indexes []uint32) {
 func (r *Report) Merge(other *Report) {
 	r.Replays += other.Replays
 	r.Skipped += other.Skipped
+	r.Markers += other.Markers
 	r.Refused += other.Refused
 	r.First = append(r.First, other.First...)
 	slices.SortStableFunc(r.First, func(a, b Refusal) int {

@@ -31,6 +31,7 @@ func (b *Builder) Requests(part Part, ends []uint32) (requests []int) {
 // Share divides the outcome of a Part from the last Split, and calls credit for each request that had replays or refusals in it.
 // It does nothing and returns false if it cannot tell whose the replays are.
 func (b *Builder) Share(part Part, outcome *Outcome, ends []uint32, credit func(request int, report *Report)) bool {
+	outcome = b.WithoutMarkers(part, outcome)
 	switch {
 	case outcome.Replays+outcome.Refused() == 0:
 		return true

@@ -53,16 +53,6 @@ func (b *Builder) AddPart(part Part, wanted func(*Reader) bool) {
 	}
 }
 
-// HasText reports whether any name is one of text.
-func (b *Builder) HasText() bool {
-	for id := range uint32(b.names.len()) {
-		if series.IsText(b.names.at(id)) {
-			return true
-		}
-	}
-	return false
-}
-
 // valuesFor returns some values of a name as they are in another book, which takes their strings.
 func (b *Builder) valuesFor(book *spell.Book, name NameID, v []float64) []float64 {
 	if b.strings.Bytes() == 0 {

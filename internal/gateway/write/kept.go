@@ -164,8 +164,8 @@ func (l *Line) Drop(client string, why error) {
 
 // retry is for a kept post that has failed again. A delete spoils only the writes of the devices that it names.
 func (l *Line) retry(p *Post, err error) {
-	if errors.Is(err, errNoText) {
-		l.keepNumbers(p)
+	if errors.Is(err, errNoMarkers) {
+		l.keepPoints(p)
 		return
 	}
 	var devices []Parts

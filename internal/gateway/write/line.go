@@ -50,8 +50,8 @@ type Way struct {
 
 	Homes func() cluster.Homes // zero while the node does not know its cluster
 	Turns *gate.Cores
-	// LacksText, if set, reports that the cluster is known to have a version without text.
-	LacksText func() bool
+	// LacksMarkers, if set, reports that the cluster is known to have a version without stale markers.
+	LacksMarkers func() bool
 	// Count, if set, is told of each post that is stored.
 	Count func(p *Post)
 	// Contain, if set, turns a panic into an error when it is deferred.

@@ -48,7 +48,7 @@ func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, apart []*
 				for _, p := range rest[:n] {
 					before, err := p.fill(way, b)
 					if err == nil {
-						err = way.checkText(b)
+						err = way.checkMarkers(b)
 					}
 					switch {
 					case err != nil || p.Stored == 0:

@@ -132,10 +132,10 @@ func isWord(text, marks string) bool {
 	return text != ""
 }
 
-// Compare orders series by name, and then label by label. A field's text follows its numbers.
+// Compare orders series by name, and then label by label. A field's text follows its numbers, and its stale markers come last.
 func Compare(a, b Series) int {
 	if c := strings.Compare(a.Name, b.Name); c != 0 {
-		if IsText(a.Name) || IsText(b.Name) {
+		if len(Field(a.Name)) < len(a.Name) || len(Field(b.Name)) < len(b.Name) {
 			return cmp.Or(Compare(a.Numbers(), b.Numbers()), c)
 		}
 		return c

@@ -98,9 +98,9 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 		Backend: api.Backend{
 			Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
 			Homes: n.Control.WriteHomes, Replace: n.Replace, Batons: n.Leaders, Fields: n.Query.Fields,
-			LacksText: func() bool {
+			LacksMarkers: func() bool {
 				t := n.Control.Topology()
-				return t != nil && !t.Has(cluster.Version5)
+				return t != nil && !t.Has(cluster.Version7)
 			},
 			Leaderless: func(ctx context.Context) error {
 				_, err := n.Writable(ctx)

@@ -68,7 +68,10 @@ func KindsOf(items []*Item) series.Kinds {
 
 // takesKind leaves out a stored series that came only for the sake of some input. See also Line.YieldsToNumbers.
 func (it *Item) takesKind(s series.Series, named func(series.Series) bool) bool {
-	if series.IsText(s.Name) {
+	switch {
+	case series.IsStale(s.Name):
+		return false
+	case series.IsText(s.Name):
 		return it.kinds != series.OnlyNumbers || named(s)
 	}
 	return it.kinds != series.OnlyText

@@ -210,7 +210,7 @@ func (e *erasure) tryBatch(ctx context.Context, known knownRanks) (err error) {
 		return err
 	}
 	for i := range views {
-		e.done.Add(entry.Sealed[i] + int64(len(views[i].T)))
+		e.done.AddSeries(views[i].Series.Name, entry.Sealed[i]+int64(len(views[i].T)))
 	}
 	e.done.Next, e.done.Done = entry.Next, entry.Done
 	return nil

@@ -98,11 +98,13 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	var points int64
 	for _, built := range b.Files {
 		for _, run := range built.Runs {
-			points += int64(run.Count) * int64(run.More+1)
 			for id := range run.EachSeries {
 				r := s.index.byID(id)
 				if r == nil || r.head.Holds(run.First, run.Last, b.Checked, math.MaxUint64) || s.overlapsAdded(r, run.First, run.Last, b.Checked) {
 					return &Result{Stale: true}
+				}
+				if !series.IsStale(r.name) {
+					points += int64(run.Count)
 				}
 			}
 		}

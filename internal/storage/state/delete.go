@@ -55,7 +55,7 @@ func (e *Delete) apply(s *State, _ []byte) *Result {
 		r := s.index.byID(id)
 		unsealed := eraser.erase(r)
 		expired, _ := slices.BinarySearch(unsealed, r.keepFrom)
-		done.Add(e.Sealed[i] + int64(len(unsealed)-expired))
+		done.AddSeries(r.name, e.Sealed[i]+int64(len(unsealed)-expired))
 	}
 	done.Index, done.Next, done.Done = s.Applied, e.Next, e.Done
 	if done.Done {
@@ -69,6 +69,13 @@ func (e *Delete) apply(s *State, _ []byte) *Result {
 // Add counts the points of one series.
 func (d *Deletion) Add(points int64) {
 	d.Series, d.Points = d.Series+min(points, 1), d.Points+points
+}
+
+// AddSeries is Add for a series that may be of stale markers, which are no points.
+func (d *Deletion) AddSeries(name string, points int64) {
+	if !series.IsStale(name) {
+		d.Add(points)
+	}
 }
 
 // stillHolds reports whether the entry lists all the series that it should, and has the right counts.

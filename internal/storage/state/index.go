@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sort"
 	"sync/atomic"
 
@@ -44,8 +45,8 @@ type index struct {
 	nextID  uint32
 	devices map[series.Device]*device
 	byName  map[string]namesakes
-	bytes   int64 // of memory
-	hasText bool  // or has had
+	bytes   int64    // of memory
+	marks   []string // those that its names have, or have had: series.TextMark and series.StaleMark
 
 	// Most labels of a large fleet belong to one device, so the lists are chained through one array, and
 	// found by the label's hash. Labels whose hashes collide share a list.
@@ -132,7 +133,9 @@ func (x *index) add(s series.Series) *record {
 		x.bytes += nameCost(len(s.Name))
 	}
 	x.bytes += seriesBytes
-	x.hasText = x.hasText || series.IsText(s.Name)
+	if mark := s.Name[len(series.Field(s.Name)):]; mark != "" && !slices.Contains(x.marks, mark) {
+		x.marks = append(x.marks, mark)
+	}
 	r := &record{name: s.Name, device: d, id: x.nextID, keepFrom: math.MinInt64}
 	x.nextID++
 	x.series = append(x.series, r)

@@ -12,6 +12,8 @@ import (
 func (c *choice) add(r *record) bool {
 	switch kinds := c.sel.Kinds; {
 	case kinds == nil:
+	case series.IsStale(r.name) != (*kinds == series.OnlyStale):
+		return true
 	case !series.IsText(r.name):
 		return *kinds == series.OnlyText || c.addWanted(r)
 	case *kinds == series.OnlyNumbers:
@@ -39,21 +41,22 @@ func (c *choice) addWanted(r *record) bool {
 	return c.addAnyKind(r)
 }
 
-// addExact takes a name with the mark of text as it is. Any other stands for its field.
+// addExact takes a name with a mark as it is. Any other stands for its field.
 func (c *choice) addExact(name series.Series) bool {
 	x := &c.s.index
 	r := x.find(name)
-	if series.IsText(name.Name) {
+	if name != name.Numbers() {
 		return r == nil || c.addWanted(r)
 	}
 	if r != nil && !c.add(r) {
 		return false
 	}
-	if !x.hasText {
-		return true
+	for _, mark := range x.marks {
+		if r = x.find(series.Series{Name: name.Name + mark, Device: name.Device}); r != nil && !c.add(r) {
+			return false
+		}
 	}
-	r = x.find(name.Text())
-	return r == nil || c.add(r)
+	return true
 }
 
 func (c *choice) leaveUndecided(text *record) {

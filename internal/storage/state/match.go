@@ -24,11 +24,7 @@ func (x *index) match(sel selector.Selector, pause func() bool, found func(*reco
 			}
 		}
 	case byName != nil:
-		for _, name := range byName.OneOf {
-			if !matchEach(sel, x.byName[name].series, pause, found) || x.hasText && !matchEach(sel, x.byName[name+series.TextMark].series, pause, found) {
-				return
-			}
-		}
+		x.anyName(byName.OneOf, func(name string) bool { return !matchEach(sel, x.byName[name].series, pause, found) })
 	default:
 		matchEach(sel, x.series, pause, found)
 	}
@@ -78,7 +74,17 @@ func (x *index) matchDevice(sel selector.Selector, d *device, byName *selector.M
 		i := x.place(d, name)
 		return i >= 0 && stops(d.series[i])
 	}
-	return !slices.ContainsFunc(byName.OneOf, func(name string) bool { return stopsAt(name) || x.hasText && stopsAt(name+series.TextMark) })
+	return !x.anyName(byName.OneOf, stopsAt)
+}
+
+// anyName calls f with each name that a series of some fields may have, until f returns true.
+func (x *index) anyName(fields []string, f func(name string) bool) bool {
+	for _, field := range fields {
+		if f(field) || slices.ContainsFunc(x.marks, func(mark string) bool { return f(field + mark) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func matchEach(sel selector.Selector, records []*record, pause func() bool, found func(*record) bool) (more bool) {

@@ -41,7 +41,7 @@ type Selection struct {
 	Spare *atomic.Int64
 	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
 	Visit func([]View)
-	// Kinds, if not nil, narrows Selectors and Exact, which otherwise bring both the numbers and the text of a field.
+	// Kinds, if not nil, narrows Selectors and Exact, which otherwise bring a field's numbers, text and stale markers.
 	Kinds *series.Kinds
 	// Enders has each series that Selectors or Exact stand for bring its series.Series.Enders too, even if it has no point in the span.
 	Enders bool

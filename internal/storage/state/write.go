@@ -119,6 +119,9 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if brought != nil {
 		s.keepStrings(w, part, brought, sv.receipt)
 	}
+	if w.By.Epoch != 0 && !s.restoresMarkers(w, part) {
+		s.credit(w.By, s.HeadPoints-before)
+	}
 	s.reader.Reset(nil)
 	clear(s.fragments)
 	s.fragments = s.fragments[:0]
@@ -126,7 +129,6 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		s.scratch = scratch{}
 		s.heads.Shed()
 	}
-	s.credit(w.By, s.HeadPoints-before)
 	s.receipts.add(sv.receipt)
 	return &Result{Receipt: sv.receipt}
 }

@@ -10,9 +10,10 @@ import (
 
 // copier gathers the rows of an export into large batches.
 type copier struct {
-	send   func([]client.Points) error
-	points int64 // so far
-	last   int64 // the time of the latest
+	send    func([]client.Points) error
+	points  int64 // so far
+	markers int64 // how many of those are stale markers
+	last    int64 // the time of the latest
 
 	batch []client.Points
 	size  int // in points, with strings by their length
@@ -44,6 +45,9 @@ func (c *copier) add(p *client.Points, n int) {
 		row.Text = slices.Clone(p.Text[:n])
 	} else {
 		row.V = slices.Clone(p.V[:n])
+	}
+	if p.Type == client.Stale {
+		c.markers += int64(n)
 	}
 	for _, s := range row.Text {
 		c.size += len(s) / pointBytes

@@ -29,6 +29,8 @@ type Change struct {
 	Merge bool
 	// Retention is the cluster's rules.
 	Retention []admin.RetentionRule
+	// Markers says that the cluster stores stale markers.
+	Markers bool
 }
 
 // Move is the points of one series.
@@ -46,12 +48,17 @@ type Move struct {
 // Plan counts what is left to do, and checks that no two histories would be mixed. A device's moves are neighbours if
 // they expire alike.
 func (c *Change) Plan(ctx context.Context, cluster *client.Client) (moves []*Move, _ error) {
-	err := eachExtent(ctx, cluster, client.Scope{Selectors: c.Selectors, Start: c.Start, End: c.End, Type: client.All}, func(m *Move) (err error) {
+	scope := client.Scope{Selectors: c.Selectors, Start: c.Start, End: c.End, Type: client.All}
+	add := func(m *Move) (err error) {
 		if m.To, err = c.apply(m.From); err == nil && keyOf(m.To) != keyOf(m.From) {
 			moves = append(moves, m)
 		}
 		return err
-	})
+	}
+	err := eachExtent(ctx, cluster, scope, add)
+	if err == nil && c.Markers {
+		err = eachMarkersExtent(ctx, cluster, scope, add)
+	}
 	if err == nil {
 		moves, err = c.checkRetention(ctx, cluster, moves)
 	}
@@ -60,13 +67,13 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (moves []*Mov
 	}
 	sources, keys := map[series.Series]client.Series{}, make(map[*Move]series.Device, len(moves))
 	for _, m := range moves {
-		if other, taken := sources[keyOf(m.To)]; taken {
+		if other, taken := sources[keyOf(m.To)]; taken && !m.IsOfMarkers() {
 			return nil, fmt.Errorf("%s and %s would both become %s: rename one, and then the other with --merge", other, m.From, m.To)
 		}
 		sources[keyOf(m.To)], keys[m] = m.From, keyOf(m.From).Device
 	}
 	slices.SortStableFunc(moves, func(a, b *Move) int { return cmp.Or(cmp.Compare(a.keep, b.keep), cmp.Compare(keys[a], keys[b])) })
-	for some := range slices.Chunk(moves, stepSeries) {
+	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(moves), (*Move).IsOfMarkers), stepSeries) {
 		if err := c.checkTargets(ctx, cluster, some); err != nil {
 			return nil, err
 		}
@@ -89,8 +96,11 @@ func (c *Change) apply(from client.Series) (client.Series, error) {
 
 func keyOf(s client.Series) series.Series {
 	key := series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
-	if s.Type == client.Text {
+	switch s.Type {
+	case client.Text:
 		return key.Text()
+	case client.Stale:
+		return key.Stale()
 	}
 	return key
 }

@@ -70,8 +70,8 @@ func (j *Job) turn(ctx context.Context, moves []*Move) ([]*Move, error) {
 		} else if err != nil {
 			return moves, err
 		}
-		if j.Moved, failures = j.Moved+points, 0; last < step[0].Last {
-			step[0].First, step[0].Points = last+1, step[0].Points-points
+		if j.Moved, failures = j.Moved+points.shown, 0; last < step[0].Last {
+			step[0].First, step[0].Points = last+1, step[0].Points-points.all
 		} else {
 			moves = moves[len(step):]
 		}
@@ -114,12 +114,15 @@ func isPassing(err error) bool {
 		errors.Is(err, client.RefusedPoints) && !slices.ContainsFunc(refusal.Refused, func(r client.Refusal) bool { return r.Reason != "too_old" })
 }
 
+// tally is how many points have moved, with stale markers and without.
+type tally struct{ all, shown int64 }
+
 // move moves the points of some series up to a time. That is all of them, unless there is one series with more than limit.
-func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last, points int64, _ error) {
+func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, _ tally, _ error) {
 	first, last := extent(step)
 	kept, err := keptFrom(ctx, j.Cluster, step[0].keep)
 	if first = max(first, kept); err != nil || first > last {
-		return last, 0, err
+		return last, tally{}, err
 	}
 	var sources, targets []client.Series
 	erase, moveOf := &client.Replacement{Reason: "renamed, the first to " + step[0].To.String()}, map[series.Series]*Move{}
@@ -129,11 +132,11 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last, points
 	}
 	in, err := j.Cluster.Export(ctx, exactly(sources, first, last))
 	if err != nil {
-		return 0, 0, err
+		return 0, tally{}, err
 	}
 	defer in.Close()
 	if err := j.rewrite(ctx, exactly(targets, first, last)); err != nil {
-		return 0, 0, err
+		return 0, tally{}, err
 	}
 	writer := j.Cluster.NewBulkWriter(ctx, client.BulkOptions{})
 	out := copier{send: func(batch []client.Points) error {
@@ -153,11 +156,11 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last, points
 	}
 	in.Close()
 	if _, failure := writer.Close(); err != nil || failure != nil {
-		return 0, 0, cmp.Or(err, explainRefusal(failure))
+		return 0, tally{}, cmp.Or(err, explainRefusal(failure))
 	}
 	erase.Start, erase.End, erase.UnchangedSince = client.At(time.Unix(0, first)), client.At(time.Unix(0, last+1)), in.Snapshot
 	_, err = j.Cluster.Replace(ctx, erase)
-	return last, out.points, err
+	return last, tally{all: out.points, shown: out.points - out.markers}, err
 }
 
 // rewrite replaces any points that the targets already have with themselves, so that they count as newly stored. The copies
