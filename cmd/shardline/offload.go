@@ -19,7 +19,7 @@ type offloadCommand struct {
 	After        *time.Duration `env:"-" placeholder:"DURATION" help:"Offload the windows that ended this long ago, such as 14d."`
 	Wait         bool           `env:"-" help:"Return once all that is due has moved, and the nodes' copies are gone."`
 	Off          bool           `env:"-" help:"Bring all offloaded points back to the nodes."`
-	DeleteAfter  *time.Duration `env:"-" placeholder:"DURATION" help:"How long an object stays once nothing needs it (default: 1h)."`
+	DeleteAfter  *time.Duration `env:"-" placeholder:"DURATION" help:"How long an object stays once nothing needs it (default: 48h)."`
 	TakeOver     bool           `env:"-" help:"Make this cluster the store's only owner. A copy of it that uses the store may then lose its offloaded points."`
 	S3Endpoint   string         `name:"s3-endpoint" env:"SHARDLINE_S3_ENDPOINT" placeholder:"URL" help:"Refuse unless this is the nodes' server (default: $AWS_ENDPOINT_URL)."`
 	S3Region     string         `name:"s3-region" env:"SHARDLINE_S3_REGION" help:"The bucket's region (default: $AWS_REGION, or else the server is asked)."`

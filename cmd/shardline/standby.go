@@ -43,7 +43,7 @@ func (*standbyShowCommand) Run(ctx context.Context, parent *standbyCommand) erro
 type standbyFollowCommand struct {
 	From         string `env:"-" required:"" placeholder:"DEST" help:"The store: file:///DIR, which all nodes must share, or s3://BUCKET/PREFIX."`
 	Cluster      string `env:"-" placeholder:"NAME" help:"Whose backups to follow, as 'backup list' names it (default: the store's only cluster)."`
-	Tokens       bool   `env:"-" help:"Also follow its named tokens and groups, in place of this cluster's."`
+	Tokens       bool   `env:"-" help:"Also follow its named tokens and groups, in place of this cluster's. Revocations are always followed."`
 	Overwrite    bool   `env:"-" help:"Go ahead though the cluster has points. All that the backups lack are deleted."`
 	Wait         bool   `env:"-" help:"Return once the cluster shows the backup that is now the newest, or a later one."`
 	S3Region     string `name:"s3-region" env:"SHARDLINE_S3_REGION" help:"The bucket's region (default: the nodes' $AWS_REGION, or else the server is asked)."`

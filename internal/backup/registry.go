@@ -35,9 +35,8 @@ func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*r
 	}
 	for space, items := range image.Registry[:min(len(image.Registry), int(registry.Spaces))] {
 		items = slices.DeleteFunc(items, func(it registry.Item) bool { return len(it.Value) == 0 })
-		if registry.Space(space) == registry.Grants && !a.req.Tokens && len(items) > 0 {
-			a.note("The backup's %d named tokens and groups were left out, as some may have been revoked since. --tokens brings them back.", len(items))
-			continue
+		if registry.Space(space) == registry.Grants && !a.req.Tokens {
+			items = a.onlyRevocations(items)
 		}
 		for some := range slices.Chunk(items, itemsPerPut) {
 			put := registry.NewPut(registry.Space(space))
@@ -48,6 +47,16 @@ func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*r
 		}
 	}
 	return puts, nil
+}
+
+// onlyRevocations leaves out a backup's grants, and says so.
+func (a *action) onlyRevocations(items []registry.Item) []registry.Item {
+	all := len(items)
+	items = slices.DeleteFunc(items, func(it registry.Item) bool { return !it.IsRevocation() })
+	if left := all - len(items); left > 0 {
+		a.note("The backup's %d named tokens and groups were left out, as some may have been revoked since. --tokens brings them back.", left)
+	}
+	return items
 }
 
 // checkRoom tries those changes on a copy of the cluster's tables.

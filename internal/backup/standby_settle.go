@@ -122,9 +122,10 @@ func (f *follower) mirrorIDs(ctx context.Context, sb *cluster.Standby, extras []
 }
 
 func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][]registry.Item, tokens bool) error {
-	tables = append(tables, make([][]registry.Item, registry.Spaces)...)
+	tables = append(slices.Clone(tables), make([][]registry.Item, registry.Spaces)...)
+	mayRevoke := tokens || slices.ContainsFunc(tables[registry.Grants], registry.Item.IsRevocation)
 	for space := range registry.Spaces {
-		if space == registry.Grants && !tokens {
+		if space == registry.Grants && !mayRevoke {
 			continue
 		}
 		own, err := f.readTable(ctx, space)
@@ -138,17 +139,21 @@ func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][
 		if sb == nil || sb.Shown.Backup != backup {
 			return errOvertaken
 		}
+		if space == registry.Grants {
+			tables[space] = registry.FollowedGrants(own.Items(), tables[space], tokens)
+		}
 		put := registry.NewPut(space)
 		if put.Mirrors = (&registry.Turn{Epoch: sb.Epoch, Ended: sb.Round == nil}); put.Rolls {
 			put.Changes = trailTowards(own, tables[space], put.Limit)
 		} else {
 			put.Changes = changesTowards(own, tables[space])
 		}
+		put.SuitVersion(f.Control.Topology())
 		if err := f.putAll(ctx, *put); err != nil {
 			return err
 		}
 	}
-	if !tokens {
+	if !mayRevoke {
 		return nil
 	}
 	if err := f.Leaders.AnnounceRevocation(ctx); err != nil { // an earlier try may have made one

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -55,11 +56,22 @@ func (k *Keyring) SetGroup(ctx context.Context, g *access.Grant) error {
 	if g.Name == "" || len(g.Name) > maxGroupName || strings.ContainsFunc(g.Name, unicode.IsControl) || !g.Expires.IsZero() {
 		return cluster.Errorf(cluster.BadRequest, "a group needs a name of at most %d bytes with no control character, and cannot expire", maxGroupName)
 	}
-	value, err := encodeGrant(hash{}, g)
+	value, err := encodeGrant(sha256.Sum256([]byte(rand.Text())), g) // so that it is not one that was revoked
 	if err != nil {
 		return err
 	}
-	return k.replace(ctx, registry.Change{Key: groupKey + g.Name, Value: value})
+	for {
+		old, err := k.current(ctx, groupKey+g.Name)
+		if err != nil {
+			return err
+		}
+		if len(old.Value) > sha256.Size && bytes.Equal(old.Value[sha256.Size:], value[sha256.Size:]) {
+			value = old.Value
+		}
+		if clash, err := k.replace(ctx, old, value); err != nil || !clash {
+			return err
+		}
+	}
 }
 
 // RemoveGroup is Revoke for a group's scope.
@@ -68,27 +80,46 @@ func (k *Keyring) RemoveGroup(ctx context.Context, name string) error {
 }
 
 func (k *Keyring) remove(ctx context.Context, key string) error {
-	if err := k.read(ctx); err != nil {
+	old, err := k.current(ctx, key)
+	if err != nil {
 		return err
 	}
-	k.mu.RLock()
-	trace := k.table.Get(key)
-	k.mu.RUnlock()
-	if kind, name, _ := strings.Cut(key, "/"); trace.Version == 0 {
+	if kind, name, _ := strings.Cut(key, "/"); old.Version == 0 {
 		return fmt.Errorf("%w: no %s is named %.100q", ErrMissing, kind, name)
 	}
-	return k.replace(ctx, registry.Change{Key: key, Checked: true, Version: trace.Version}) // after a clash, that grant is gone too
+	_, err = k.replace(ctx, old, nil) // after a clash, that grant is gone too
+	return err
 }
 
-// replace returns once no node has the former grant.
-func (k *Keyring) replace(ctx context.Context, c registry.Change) error {
-	if _, err := put(ctx, k.registry, "tokens", registry.NewPut(registry.Grants, c)); err != nil {
-		return err
+// current returns a key's item, with no version if there is no trace of it.
+func (k *Keyring) current(ctx context.Context, key string) (registry.Item, error) {
+	if err := k.read(ctx); err != nil {
+		return registry.Item{}, err
+	}
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	it := k.table.Get(key)
+	it.Key = key
+	return it, nil
+}
+
+// replace returns once no node has the former grant. It records that one as revoked, unless it has expired anyway.
+func (k *Keyring) replace(ctx context.Context, old registry.Item, value []byte) (clash bool, _ error) {
+	p := registry.NewPut(registry.Grants, registry.Change{Key: old.Key, Value: value, Checked: true})
+	if len(old.Value) > 0 {
+		p.Changes[0].Version = old.Version
+		if !bytes.Equal(old.Value, value) && k.checkExpiry(grantOf(old.Value).Expires) == nil {
+			p.Changes = append(p.Changes, registry.Revocation(old.Value))
+		}
+	}
+	out, err := put(ctx, k.registry, "tokens", p)
+	if err != nil {
+		return false, err
 	}
 	if err := k.registry.AnnounceRevocation(ctx); err != nil {
-		return err
+		return false, err
 	}
-	return sched.Sleep(ctx, k.rt, registry.RevocationTime)
+	return out.Clash, sched.Sleep(ctx, k.rt, registry.RevocationTime)
 }
 
 // List has the tokens that have expired too.
@@ -106,7 +137,7 @@ func (k *Keyring) List(ctx context.Context) (*access.Grants, error) {
 	all := &access.Grants{Tokens: []access.Grant{}, Groups: []access.Grant{}}
 	for _, it := range items {
 		switch {
-		case len(it.Value) == 0:
+		case len(it.Value) == 0, it.IsRevocation():
 		case strings.HasPrefix(it.Key, tokenKey):
 			all.Tokens = append(all.Tokens, grantOf(it.Value))
 		default:

@@ -372,20 +372,7 @@ func TestNeitherACopyOfAClusterNorItsOriginalDeletesWhatTheOtherNeeds(t *testing
 func TestAnOldCopyAtTheSameAddressesDeletesNothing(t *testing.T) {
 	t.Parallel()
 	withOffloadedHistory(t, func(r *rig) {
-		disks := make([]*sim.Disk, len(r.Machines))
-		for i, m := range r.Machines {
-			disks[i] = m.Disk.Copy()
-		}
-		swap := func() {
-			for _, m := range r.Machines {
-				m.Kill()
-			}
-			for i, m := range r.Machines {
-				m.Disk, disks[i] = disks[i], m.Disk
-				m.Start()
-			}
-			r.Await(recoveryLimit, r.ready)
-		}
+		swap := r.copyDisks()
 		r.Sleep(2 * offload.LeastDeleteAfter)
 		r.Must(r.changeOffload(r.Any(), offloadTo(coldStore))) // which renews the token
 		before := r.objects()

@@ -25,6 +25,7 @@ func (c *Client) Put(ctx context.Context, put *registry.Put) (*registry.Outcome,
 	if sb := c.Control.Topology().Standby; sb != nil && (put.Space == registry.Boards || put.Space == registry.Grants && sb.Tokens) {
 		return nil, cluster.StandbyRefusal(cluster.BadRequest)
 	}
+	put.SuitVersion(c.Control.Topology())
 	return route.Call(ctx, c.Router, registry.Group, PutMethod, put)
 }
 

@@ -19,7 +19,7 @@ import (
 // The bounds and the default of a Change's times.
 const (
 	LeastDeleteAfter   = time.Minute
-	DefaultDeleteAfter = time.Hour
+	DefaultDeleteAfter = 48 * time.Hour // so that last night's snapshot of the disks is whole
 	longest            = 100 * 365 * 24 * time.Hour
 )
 

@@ -20,7 +20,9 @@ const (
 	watchEvery = LeastDeleteAfter / 4
 	// restPerObject has a store of 100 million objects listed about once a day.
 	restPerObject = time.Millisecond
-	listTimeout   = 10 * time.Minute
+	// sweepEvery is the longest rest of a small store, so that a lost object shows soon whatever the delay.
+	sweepEvery  = 30 * time.Minute
+	listTimeout = 10 * time.Minute
 	// goneAfter is how long a former store may fail before it is forgotten, with any dead objects that it has.
 	goneAfter = 24 * time.Hour
 )
@@ -51,7 +53,7 @@ func (s *Service) Sweep(ctx context.Context) {
 		w := sweepers[at.ID]
 		rest := time.Duration(w.listed) * restPerObject
 		if !w.failed {
-			rest = max(rest, delay/2)
+			rest = max(rest, min(delay/2, sweepEvery))
 		}
 		if w.sweptAt != 0 && s.Runtime.Now() < w.sweptAt+rest {
 			return nil
@@ -124,7 +126,12 @@ func (s *Service) whileFirst(ctx context.Context, idle func(), do func(at cluste
 	}
 }
 
-// sweep looks for lost objects, and if the cluster is the store's only user, for dead ones.
+// errLacksObjects keeps a cluster from deleting in a store that lacks objects. It may be an old copy, whose original has
+// rewritten those, and the objects that it takes for dead may then be all that is left of their points.
+var errLacksObjects = cluster.Errorf(cluster.BadRequest, "the store lacks objects, so this cluster may be an old copy, "+
+	"and the others may be all that is left of their points. Put the lost ones back, or move to another store with --to")
+
+// sweep looks for lost objects. If there are none, and the cluster is the store's only user, it looks for dead ones.
 func (w *sweeper) sweep(ctx context.Context, delay time.Duration) error {
 	brief, cancel := w.Runtime.WithTimeout(ctx, briefly)
 	defer cancel()
@@ -139,6 +146,10 @@ func (w *sweeper) sweep(ctx context.Context, delay time.Duration) error {
 		return errors.Join(err, w.leave(ctx, !tt.owned, delay))
 	} else if err != nil {
 		return err
+	}
+	if len(w.lost) > 0 && len(unnamed) > 0 {
+		w.dead, w.stuck = nil, errLacksObjects
+		return nil
 	}
 	keys, err := w.findDead(ctx, tt.Store, unnamed)
 	if err != nil {
