@@ -188,6 +188,19 @@ func TestStaleMarkersGoWhereTheirPointsGo(t *testing.T) {
 	s.wantMarked("alert", model, 0)
 }
 
+func TestNoLineCrossesAStaleMarker(t *testing.T) {
+	t.Parallel()
+	s := newGuardedSite(t, 1)
+	s.wantText(s.scrape(rootToken, "flow", sampleAt(0, 1), sampleAt(10, 1), sampleAt(10, staleMarker), sampleAt(20, 1),
+		sampleAt(25, staleMarker), sampleAt(40, 4), sampleAt(50, 4)), "204")
+	mean := fmt.Sprintf(`POST /api/v1/aggregate {"series": ["flow"], "start": %d, "end": %d, "functions": `, markedSecond(0), markedSecond(50)+1)
+	for range 2 {
+		s.wantAnswer(0, rootToken, mean+`["count", "time_weighted_mean"]}`, "200", `"count":[5]`, `"time_weighted_mean":[2]`)
+		s.wantAnswer(0, rootToken, mean+`["time_weighted_mean"], "by": []}`, "200", `"time_weighted_mean":[2]`)
+		s.wantAnswer(0, rootToken, "POST /api/v1/admin/seal", "204")
+	}
+}
+
 func TestAStaleMarkerIsNeverForbiddenOrTooOld(t *testing.T) {
 	t.Parallel()
 	s := newGuardedSite(t, 1)

@@ -307,10 +307,11 @@ func brings(sel *home.Selection, s series.Series) bool {
 		if series.IsText(s.Name) {
 			otherKind = series.OnlyNumbers
 		}
-		return slices.Contains(sel.Exact, s) || (sel.Kinds == nil || *sel.Kinds != otherKind) &&
+		return slices.Contains(sel.Exact, s) || (sel.Kinds == nil || *sel.Kinds != otherKind && !series.IsStale(s.Name)) &&
 			slices.ContainsFunc(sel.Selectors, func(one selector.Selector) bool { return one.Matches(s) })
 	}
-	return selects(s) || sel.Enders && slices.ContainsFunc(s.Enders(), selects)
+	ends := func(other series.Series) bool { return slices.Contains(other.Enders(), s) && selects(other) }
+	return selects(s) || sel.Enders && (ends(s.Numbers()) || ends(s.Text()))
 }
 
 func (n *testNode) Count(context.Context, cluster.GroupID, uint64, []uint32, int64, int64) ([]int64, error) {
