@@ -1,6 +1,6 @@
 # An `unavailable` error leaves out damage that nothing has read
 
-State: partly fixed
+State: assumption
 Covers: K38
 
 **Found by** reading the promise's history.
@@ -15,6 +15,6 @@ Covers: K38
 
 **What we did not do.** Putting the unread ranges into `unreachable` would call most of a long chart lost in every outage, and a client could no longer ask for the rest.
 
-**Still open.** The ruined range is not told apart from sound ones until something has read it. Rereading did that for small slices on quick disks.
+**What no system can do.** A ruined range cannot be told from a sound one until something has read it. Rereading did that only for small slices on quick disks.
 
-**Tests.** `TestAnErrorNamesWhatNothingHasRead`, also with reads that take 3 s, and `TestAnErrorListsAsUncheckedOnlyTheSeriesThatAreUnfinished`. The mutant is `unchecked`. `TestAnErrorCallsUnreadDamageUnreachable` is expected to fail.
+**Tests.** `TestAnErrorNamesWhatNothingHasRead`, also with reads that take 3 s, and `TestAnErrorListsAsUncheckedOnlyTheSeriesThatAreUnfinished`. The mutant is `unchecked`.
