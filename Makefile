@@ -42,7 +42,7 @@ quick:
 test: test-go test-page
 
 test-go:
-	go test -tags checked -timeout 1h $(if $(SHARDLINE_CORES),-exec $(CURDIR)/scripts/run-test-binary.sh) ./...
+	go test -tags checked -timeout 1h $(if $(CORE_SETS),-p 32 -exec $(CURDIR)/scripts/run-test-binary.sh) ./...
 
 test-page:
 	scripts/test-page.sh

@@ -3,17 +3,17 @@
 #
 #   scripts/own-cores.sh NAME COMMAND...
 #
-# The folder SHARDLINE_CORES has a file for each set of cores, such as 4-6.cores. This waits until one is free, and
+# The folder CORE_SETS has a file for each set of cores, such as 4-6.cores. This waits until one is free, and
 # adds its time to the file `times` there. Without that variable, the command just runs.
 set -euo pipefail
 name=$1
 shift
-[[ -n ${SHARDLINE_CORES:-} ]] || exec "$@"
+[[ -n ${CORE_SETS:-} ]] || exec "$@"
 
 # takeSet locks a free set, and names it in cores.
 takeSet() {
   local file
-  for file in "$SHARDLINE_CORES"/*.cores; do
+  for file in "$CORE_SETS"/*.cores; do
     exec 8<"$file"
     if flock -n 8; then
       cores=$(basename "$file" .cores)
@@ -23,12 +23,12 @@ takeSet() {
   return 1
 }
 
-exec 9>"$SHARDLINE_CORES/queue"
+exec 9>"$CORE_SETS/queue"
 flock 9
 until takeSet; do sleep 0.2; done
 exec 9>&-
 
 began=$SECONDS status=0
-SHARDLINE_CORES='' taskset -c "$cores" "$@" 8<&- || status=$?
-printf '%5d s  %s\n' $((SECONDS - began)) "$name" >>"$SHARDLINE_CORES/times"
+CORE_SETS='' taskset -c "$cores" timeout 30m "$@" 8<&- || status=$?
+printf '%5d s  %s\n' $((SECONDS - began)) "$name" >>"$CORE_SETS/times"
 exit "$status"

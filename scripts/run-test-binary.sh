@@ -4,7 +4,7 @@
 set -euo pipefail
 own_cores=$(dirname "$0")/own-cores.sh binary=$1
 package=$(basename "$binary" .test)
-[[ -n ${SHARDLINE_CORES:-} ]] || exec "$@"
+[[ -n ${CORE_SETS:-} ]] || exec "$@"
 
 case $package in
 e2e) processes=16 ;;

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Runs the page's tests. Given SHARDLINE_CORES, each file gets cores of its own (see own-cores.sh).
+# Runs the page's tests. Given CORE_SETS, each file gets cores of its own (see own-cores.sh).
 set -euo pipefail
 own_cores=$(realpath "$(dirname "$0")")/own-cores.sh
 cd "$(dirname "$0")/../internal/api/web/ui"
-[[ -n ${SHARDLINE_CORES:-} ]] || exec npm test --silent
+[[ -n ${CORE_SETS:-} ]] || exec npm test --silent
 
 npm run --silent bundle-tests
 children=()
