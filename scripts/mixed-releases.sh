@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
-# Runs the tests that mix this build with an older one, against each release that it can be upgraded from.
+# Runs the tests that mix this build with older releases: the one that it rolls from, and one that is too old.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-releases=(
-  0.5.0=1cfeeaa3d60fddcfcf2d839a71b51c3dd934f2f3
-  0.6.0=c890e7a7df1aae9a58988c0aae92b0ef851347cc
+too_old=(
+  TestANodeThatIsUpgradedAloneInTooOldAClusterSaysSoAndCanGoBack
+  TestANewNodeDoesNotJoinTooOldACluster
 )
-tests=(
+rolling=(
   TestMembersOfBothReleasesMoveAndAreReplaced
   TestAHungNodeIsReplacedBesideAnOlderPeer
   TestAClusterGoesBackAfterItHasMovedAsAWhole
@@ -18,9 +18,12 @@ tests=(
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 status=0
-for release in "${releases[@]}"; do
-  echo "beside release ${release%=*}"
-  scripts/build-commit.sh "${release#*=}" "$work/older"
+
+# beside RELEASE COMMIT TEST...
+beside() {
+  echo "beside release $1"
+  scripts/build-commit.sh "$2" "$work/older"
+  local tests=("${@:3}")
   SHARDLINE_OLDER=$work/older go test -tags checked -count=1 -v -run "^($(IFS='|' && echo "${tests[*]}"))\$" \
     ./internal/node/server ./internal/e2e >"$work/log" 2>&1 || status=1
   if (($(grep -c '^--- PASS' "$work/log") != ${#tests[@]})); then # one that is skipped or renamed counts too
@@ -28,5 +31,8 @@ for release in "${releases[@]}"; do
     status=1
   fi
   grep -v '^=== ' "$work/log"
-done
+}
+
+beside 0.6.1 113565f4a4f51b669b90fb5bf02f0f933b82476c "${rolling[@]}" "${too_old[@]}" # it is too old while it is held at version 5
+beside 0.6.0 c890e7a7df1aae9a58988c0aae92b0ef851347cc "${too_old[@]}"
 exit "$status"

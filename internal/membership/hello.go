@@ -112,7 +112,7 @@ func (p *Process) answerAsMember(m *membership, h *hello, w *welcome) {
 			}
 		}
 		n := p.node.Load()
-		w.AtWork, w.Listed = n != nil && n.Control.InContact(), t.Node(h.About).Name
+		w.AtWork = n != nil && n.Control.InContact()
 	}
 	if begun && m.runs.highest(m.id).Process == p.id {
 		w.ID = m.id

@@ -90,6 +90,9 @@ func (p *Process) runningAt(ctx context.Context, addr string, t *cluster.Topolog
 
 // joinAsNew has the member at addr add this process. Two that ask under one name get one ID, and only one keeps it.
 func (p *Process) joinAsNew(ctx context.Context, addr string, t *cluster.Topology) error {
+	if err := t.CheckRolls(); err != nil { // it could be admitted, but then talk to no member
+		return err
+	}
 	self := p.cfg.Self
 	self.Name = freeName(t, self.Name)
 	ctx, cancel := p.rt.WithTimeout(ctx, joinTimeout)

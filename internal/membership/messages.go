@@ -44,8 +44,8 @@ type welcome struct {
 	Highest   run             // of the member that the caller is, or asks about
 	Control   []run           // for a question: the control group's runs
 	AtWork    bool            // likewise: it is in contact with that group
-	Leader    uint64          // only release 0.5.0 sets and reads this
-	Listed    string          // for a question of that release: the member's name
+	Leader    uint64          // unused
+	Listed    string          // unused
 	Site      uint64
 	Moving    bool // its directory has not run at its address, and waits to be let in
 }

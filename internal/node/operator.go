@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,22 +126,15 @@ func (n *Node) checkCopies(ctx context.Context, t *cluster.Topology, member clus
 	began := n.Repair.Removals.Ask(member.ID, n.cfg.Runtime.Now())
 	return sched.Each(n.cfg.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
 		request := &repair.ReleaseRequest{Group: cluster.GroupID(g), Node: member.ID, Within: n.cfg.Runtime.Now() - began}
-		idle := !t.Has(cluster.Version6) && n.isIdle(ctx, t, request.Group)
 		release, err := route.Call(ctx, n.Control.Router(), request.Group, repair.ReleaseMethod, request)
 		switch {
 		case err != nil:
 			return err
 		case !release.Checked:
-			return fmt.Errorf("%s %w: %s", member.Name, ErrNotDrained, cmp.Or(release.Obstacle, "a leader must be upgraded first"))
-		case !release.Jobless && !idle:
+			return fmt.Errorf("%s %w: %s", member.Name, ErrNotDrained, release.Obstacle)
+		case !release.Jobless:
 			return fmt.Errorf("%s %w: %s", member.Name, ErrNotDrained, repair.Working(request.Group))
 		}
 		return nil
 	})
-}
-
-// isIdle reports whether a group's leader knows a topology, and has no job at all. One of an older release can say no more.
-func (n *Node) isIdle(ctx context.Context, t *cluster.Topology, group cluster.GroupID) bool {
-	holders, err := route.Call(ctx, n.Control.Router(), group, repair.HoldersMethod, &repair.Group{ID: group})
-	return err == nil && !holders.Working && holders.Version >= t.Version
 }

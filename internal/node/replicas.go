@@ -193,6 +193,9 @@ func (n *Node) Health() error {
 		return err
 	}
 	if !n.Control.InContact() {
+		if err := n.Control.Topology().CheckRolls(); err != nil {
+			return fmt.Errorf("the control group does not answer: %s", cluster.AsError(err).Message)
+		}
 		return errors.New("the control group does not answer")
 	}
 	return nil

@@ -31,6 +31,16 @@ func (v Version) LeastPeer() Version {
 	return v
 }
 
+// CheckRolls fails for a cluster whose older nodes cannot run beside this build.
+func (t *Topology) CheckRolls() error {
+	if t.Has(OldestVersion) {
+		return nil
+	}
+	return Errorf(BadRequest, "the cluster is at version %d, and this release runs beside older ones only from version %d on. "+
+		"That is so even if they run release 0.6.1 under a hold. To upgrade, stop all nodes, and start them all with this program: "+
+		"see Upgrading in the operations guide", t.InUse(), OldestVersion)
+}
+
 // InUse returns the cluster's version. One from before there were versions has the first.
 func (t *Topology) InUse() Version { return max(t.ClusterVersion, FirstVersion) }
 

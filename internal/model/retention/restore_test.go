@@ -67,18 +67,16 @@ func TestARestoreKeepsTheOrderOfTheOperatorsRules(t *testing.T) {
 }
 
 func TestARestoreKeepsNoShorterRuleOfUnknownOrigin(t *testing.T) {
-	for _, version := range []cluster.Version{cluster.Version5, cluster.Version6} {
-		for _, last := range []list{nil, rulesOf("other power")} {
-			topology := &cluster.Topology{ClusterVersion: cluster.Version5}
-			mustRestore(t, topology, rulesOf("power"))
-			topology.ClusterVersion = version
-			mustRestore(t, topology, rulesOf("power")) // which does not make it the operator's
-			if got := tryRestore(t, topology, last); got != "power" || drop(got).Apply(topology) != nil {
-				t.Fatalf("at version %d the advice is to delete %q; suspended are %v", version, got, topology.Suspended)
-			}
-			if mustRestore(t, topology, last); !slices.Equal(topology.Suspended, last) {
-				t.Errorf("got %v, want %v", topology.Suspended, last)
-			}
+	for _, last := range []list{nil, rulesOf("other power")} {
+		topology := &cluster.Topology{ClusterVersion: cluster.OldestVersion}
+		mustRestore(t, topology, rulesOf("power"))
+		topology.RestoredRules, topology.RuleOriginsKnown = nil, false // as a restore before version 6 left it
+		mustRestore(t, topology, rulesOf("power"))                     // which does not make it the operator's
+		if got := tryRestore(t, topology, last); got != "power" || drop(got).Apply(topology) != nil {
+			t.Fatalf("the advice is to delete %q; suspended are %v", got, topology.Suspended)
+		}
+		if mustRestore(t, topology, last); !slices.Equal(topology.Suspended, last) {
+			t.Errorf("got %v, want %v", topology.Suspended, last)
 		}
 	}
 }
@@ -137,7 +135,7 @@ func TestARestoreShortensNoKeepOrIsRefused(t *testing.T) {
 		}
 		own, backup := newList(r, pool), newList(r, pool)
 		topology := current(own)
-		topology.ClusterVersion = []cluster.Version{cluster.Version5, cluster.Version6}[seed%2]
+		topology.ClusterVersion = cluster.OldestVersion
 		for advised := tryRestore(t, topology, backup); advised != ""; advised = tryRestore(t, topology, backup) {
 			if len(backup) == 0 || slices.Equal(own, backup) || own.find(advised) < 0 || drop(advised).Apply(topology) != nil {
 				t.Fatalf("seed %d: %v meets %v, and the advice is to delete %s", seed, own, backup, advised)
@@ -145,7 +143,8 @@ func TestARestoreShortensNoKeepOrIsRefused(t *testing.T) {
 			own, refused = topology.Retention, refused+1
 		}
 		again := topology.Next()
-		if !again.Has(cluster.Version6) { // later, the first may also have been abandoned
+		if seed%2 == 0 { // the first was before version 6; a later one may also have been abandoned
+			again.RestoredRules, again.RuleOriginsKnown = nil, false
 			again.Restore.Backup = someBackup
 		}
 		if err := Restore(again, someBackup, backup); err != nil {

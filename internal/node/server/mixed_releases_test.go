@@ -66,7 +66,7 @@ func TestAClusterGoesBackAfterItHasMovedAsAWhole(t *testing.T) {
 		nodes[i] = s.start(dir, 3+i)
 	}
 	ready(nodes...)
-	nodes[0] = s.roll(s.roll(nodes[0], "a", 3, older), "a", 3, "") // the older program has dropped its site
+	nodes[0] = s.roll(s.roll(nodes[0], "a", 3, older), "a", 3, "")
 	for _, program := range []string{older, ""} {
 		for i, dir := range dirs {
 			nodes[i] = s.roll(nodes[i], dir, 3+i, program)
@@ -75,7 +75,7 @@ func TestAClusterGoesBackAfterItHasMovedAsAWhole(t *testing.T) {
 	}
 }
 
-// The copy runs the older program, and so has no site.
+// The copy runs the older program.
 func TestACopyCapturesNoUpgradedMember(t *testing.T) {
 	s, nodes, older := olderSite(t)
 	c := s.roll(nodes[2], "c", 2, "")

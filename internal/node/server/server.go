@@ -220,6 +220,9 @@ func (s *server) endHold(ctx context.Context, n *node.Node) {
 
 func (s *server) open(place membership.Place) (membership.Node, error) {
 	s.transport.Require(place.Topology.InUse())
+	if err := place.Topology.CheckRolls(); err != nil {
+		s.cfg.Log.Warn("this node waits for the others to be upgraded", "cause", err)
+	}
 	network := s.transport.Open(place.Topology.ClusterID, place.ID, place.Address, place.Roster)
 	metrics := s.newMetrics()
 	n, err := node.Open(node.Config{

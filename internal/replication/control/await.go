@@ -17,8 +17,8 @@ const AwaitFor = 15 * time.Minute
 const awaitEvery = 5 * time.Second
 
 // awaits reports whether a node that is being declared dead is awaited. was is its entry until now.
-func (s *Service) awaits(t *cluster.Topology, was cluster.Node) bool {
-	return was.IsAwaited() || was.State == cluster.Active && s.cfg.DeadAfter == 0 && t.Has(cluster.Version5)
+func (s *Service) awaits(was cluster.Node) bool {
+	return was.IsAwaited() || was.State == cluster.Active && s.cfg.DeadAfter == 0
 }
 
 // endWaits gives up on awaited nodes, until ctx ends. Each of the control group's nodes keeps the time, so that it does not

@@ -120,7 +120,7 @@ func (s *Service) review(t *cluster.Topology, term uint64) (changed bool) {
 		}
 		m := &t.Nodes[i]
 		if is := s.roll.Of(t, *m); m.State == cluster.Active && (is.Lost || n.State == cluster.Dead && !is.Answers) {
-			m.State, m.Awaited = cluster.Dead, s.awaits(t, n)
+			m.State, m.Awaited = cluster.Dead, s.awaits(n)
 			if n.State == cluster.Active && is.Silence < s.roll.DeadAfter(t)/2 && !is.DiskStuck {
 				s.cfg.Log.Warn("a node sends heartbeats, but cannot be called; check its --advertise, firewall and MTU", "name", n.Name, "addr", n.Addr)
 			}

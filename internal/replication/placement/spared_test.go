@@ -26,7 +26,6 @@ func checkSpared(t *testing.T, top *cluster.Topology, when string) {
 func TestTheVotersOfALargeClusterHaveNoOtherWork(t *testing.T) {
 	for _, born := range []func(int, int) *cluster.Topology{newLayout, placedLayout} {
 		top := born(199, 3)
-		top.ClusterVersion = cluster.Version5
 		if top.Spared() != nil {
 			t.Fatal("199 nodes spare their voters")
 		}
@@ -38,9 +37,6 @@ func TestTheVotersOfALargeClusterHaveNoOtherWork(t *testing.T) {
 			top.Nodes[lost-1].State = state
 			reform(t, top)
 			checkSpared(t, top, "with a former voter "+state.String())
-		}
-		if top.ClusterVersion = cluster.Version5 - 1; top.Spared() != nil {
-			t.Error("an older release would place files otherwise")
 		}
 	}
 	checkSpared(t, newLayout(200, 3), "in a new cluster")

@@ -46,16 +46,9 @@ func TestTheControlGroupHasFiveVotersWhereNoDomainWouldHaveThree(t *testing.T) {
 	}
 }
 
-func TestAnUpgradedClusterGrowsToFiveVotersOnceItsVersionHasRisen(t *testing.T) {
-	nodes := make([]cluster.Node, 9)
-	for i := range nodes {
-		nodes[i] = cluster.Node{Domain: fmt.Sprint(i % 3), Newest: cluster.Version4}
-	}
-	top := NewTopology(1, nodes, leastGroups, DefaultSlice)
-	if settle(t, top); len(top.Control.Replicas) != 3 {
-		t.Fatalf("the old version has the voters %v", top.Control.Replicas)
-	}
-	top.ClusterVersion = cluster.Version5
+func TestAnUpgradedClusterGrowsToFiveVoters(t *testing.T) {
+	top := zones("abcabcabc")
+	top.Control.Replicas = []cluster.NodeID{1, 2, 3}
 	settle(t, top)
 	checkVoters(t, top)
 }

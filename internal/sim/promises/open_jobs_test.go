@@ -23,7 +23,6 @@ import (
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
-	"github.com/shardline/shardline/internal/storage/repair"
 )
 
 // openJob is a cluster in which one job has stored its files, and is kept from logging them.
@@ -372,20 +371,6 @@ func TestAJobMakesUpForItsLostCopiesBeforeItIsLogged(t *testing.T) {
 				j.Sleep(100 * time.Microsecond)
 			}
 			holders[2].Retire()
-		})
-	})
-}
-
-func TestARemovalWaitsForTheJobsOfALeaderThatIsNotUpgraded(t *testing.T) {
-	t.Parallel()
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return besideAnOpenJob(2*seed, 1, jobKinds[0].run, func(j *openJob, holders []*sim.Machine) {
-			j.leaderOf(0).Net.Handle("repair.Release", func(context.Context, cluster.NodeID, []byte) ([]byte, error) {
-				return (&repair.Release{Checked: true}).MarshalMsg(nil)
-			})
-			if memberChanges[0].take(j, holders[0]); !j.released {
-				j.World.Failf("a holder was removed during the seal")
-			}
 		})
 	})
 }

@@ -176,17 +176,12 @@ func (s *Service) serveStage(ctx context.Context, req *StageRequest) (*StageRepl
 	if _, err := r.stagedEntry(ctx, &req.Header, step.Number+1); cluster.Is(err, cluster.BadRequest) || cluster.Is(err, cluster.NotLeader) {
 		return nil, err
 	}
-	if !s.Control.Topology().Has(cluster.Version6) {
-		built = nil
-	}
 	return &StageReply{TooOld: tooOld, Built: built}, nil
 }
 
 // openStep returns the IDs of the series that it defines.
 func (r *replica) openStep(ctx context.Context, step *stagedStep, begin *state.Begin) (ids []uint32, err error) {
-	if r.svc.Control.Topology().Has(cluster.Version6) {
-		begin.Runner = step.gateway
-	}
+	begin.Runner = step.gateway
 	step.Job, ids, step.end, err = r.openJob(ctx, begin)
 	return ids, err
 }
