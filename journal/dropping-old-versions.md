@@ -27,3 +27,22 @@ Stored data still needs the old readings of rules, the removal of that guard, an
 by its typed name would have added a second one behind it, and lost points.
 
 `testdata/stopped/0.3.0` is three real nodes of that release, with a rule for a bucket and a delete that claimed no ID.
+
+## Raising it to version 6
+
+Six known issues existed only while a node of 0.6.0 ran beside a later one, or could come back, and three of them had been shown to have no fix. 83 places asked for version 5 or 6.
+
+| Option | Result |
+|---|---|
+| Keep rolling from 0.5.0 and 0.6.0 | The six stay, and each change must be tested beside three releases |
+| Have users roll through 0.6.1 | They meet the six on the way |
+| **Stop an older cluster as a whole** | Chosen. It is the path that versions below 4 already took. It costs those users one stop |
+
+Writers went, and readers stayed: the statement in a bar of 0.6.0, the mark of uploads from before the rise, and rules and marks of unknown origin.
+Flags such as `Lean` and `Masks` are no longer read, but are still sent, since a worker of 0.6.1 obeys them. The control group's entries still ask for version 5 as they apply, since old ones are replayed.
+The watch that cleared fields for 0.6.0 is now one step of `Topology.Raise`.
+
+We had taken the greeting to keep every new process out of an old cluster. But one without a directory knows no version yet, and a 0.6.1 node that is held at version 5 would talk to it. So it now checks the topology before it asks to join.
+
+`testdata/stopped` also has three real nodes of 0.5.0 and of 0.6.0, with their backups and a standby. Our first test had the standby follow them on, and failed: at other ports they are a copy, and rightly begin a line of backups of their own.
+So a second test stops a running 0.6.0 and starts it in place.

@@ -6,6 +6,7 @@ cd "$(dirname "$0")/.."
 too_old=(
   TestANodeThatIsUpgradedAloneInTooOldAClusterSaysSoAndCanGoBack
   TestANewNodeDoesNotJoinTooOldACluster
+  TestAStandbyFollowsTooOldAClusterThroughItsWholeStop
 )
 rolling=(
   TestMembersOfBothReleasesMoveAndAreReplaced

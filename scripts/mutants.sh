@@ -166,7 +166,7 @@ choose() {
     tests=(./internal/gateway ./internal/storage/state -run 'Aggregates|PlainModel')
     case $1 in
     shared-window) set -- sampling/stitch/windows.go 'i == 0 || j == n)' 'i == 0)' ;;
-    hidden-end) set -- query/worker/aggregate.go ' && !view.Hidden.In(run.File.ID).Cover(t, t)' '' ;;
+    hidden-end) set -- query/worker/ends.go ' && !view.Hidden.In(run.File.ID).Cover(t, t)' '' ;;
     hidden-latest) set -- storage/state/latest.go ' && r.shows(run, run.Last, run.Last, rd.index)' '' ;;
     esac
     ;;

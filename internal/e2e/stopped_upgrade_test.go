@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -115,6 +116,13 @@ func upgradeHeld(t *testing.T, release, name string) *site {
 	return s
 }
 
+// catchUpWithMoved has a standby show a new backup of a pinned source. At its new addresses that begins a line of its own.
+func (s *site) catchUpWithMoved(source *site, store string) {
+	id := backupID.FindString(source.shardline("backup", "--to", store))
+	line := regexp.MustCompile(`[0-9a-f]+-[0-9a-f]{8}\b`).FindString(source.shardline("backup", "list", "--to", store))
+	s.wantText(s.shardline("standby", "follow", "--from", store, "--cluster", line, "--wait"), "shows backup "+id)
+}
+
 func TestAClusterThatWasStoppedAsAWholeGoesOn(t *testing.T) {
 	for _, release := range []string{"0.5.0", "0.6.0"} {
 		t.Run(release, func(t *testing.T) {
@@ -130,8 +138,7 @@ func TestAClusterThatWasStoppedAsAWholeGoesOn(t *testing.T) {
 			standby := newSite(t, 1)
 			standby.shardline("standby", "follow", "--from", store, "--wait")
 			standby.wantSecondsUpTo(lastBackedUp)
-			s.shardline("backup", "--to", store)
-			standby.shardline("standby", "promote")
+			standby.catchUpWithMoved(s, store)
 			standby.wantSecondsUpTo(lastWritten + 1)
 		})
 	}
@@ -144,8 +151,7 @@ func TestAStandbyThatWasStoppedAsAWholeGoesOn(t *testing.T) {
 	standby.wantSecondsUpTo(lastBackedUp)
 	standby.wantText(standby.shardline("status"), "Standby of cluster")
 
-	id := backupID.FindString(upgradeHeld(t, "0.6.0", "source").shardline("backup", "--to", store))
-	standby.wantText(standby.shardline("standby", "follow", "--from", store, "--wait"), "shows backup "+id)
+	standby.catchUpWithMoved(upgradeHeld(t, "0.6.0", "source"), store)
 	standby.wantSecondsUpTo(lastWritten)
 	standby.shardline("standby", "promote")
 	standby.writeSecond(lastWritten + 1)
@@ -205,4 +211,32 @@ func TestANewNodeDoesNotJoinTooOldACluster(t *testing.T) {
 		t.Errorf("the status is:\n%s", status)
 	}
 	s.wantSecondsUpTo(lastWritten)
+}
+
+// restartAllWith stops the cluster as a whole, and starts it at the same addresses.
+func (s *site) restartAllWith(program string) {
+	for i, node := range s.Nodes() {
+		s.StopNode(i)
+		node.Argv[0] = program
+	}
+	for i := range s.Nodes() {
+		s.check(s.StartNode(i))
+	}
+	for i := range s.Nodes() {
+		s.check(s.WaitReady(s.t.Context(), i))
+	}
+}
+
+func TestAStandbyFollowsTooOldAClusterThroughItsWholeStop(t *testing.T) {
+	s, older := runTooOld(t)
+	standby, store := newSite(t, 1), "file://"+t.TempDir()
+	_, err := s.run(older, "backup", "--to", store)
+	s.check(err)
+	standby.shardline("standby", "follow", "--from", store, "--wait")
+	s.restartAllWith(binary)
+	s.awaitVersion(cluster.OldestVersion)
+	s.writeSecond(lastWritten + 1)
+	s.shardline("backup", "--to", store)
+	standby.shardline("standby", "promote")
+	standby.wantSecondsUpTo(lastWritten + 1)
 }

@@ -1,6 +1,6 @@
 # A delete that fails, or a refused replacement before version 6, drops a post
 
-State: partly fixed
+State: fixed
 
 **Found by** the model that fixed [refused_replacement_drops_post](refused_replacement_drops_post.md).
 
@@ -20,7 +20,7 @@ Having each `Delete` act as a bar lost: all writes under way would be stale at e
 
 **What went wrong.** The refusal for now first ended in the same words as the one for good, so a gateway of release 0.6.0 dropped the post. It now ends otherwise, which `TestAPostThatComesDuringAReplacementDoesNotOutliveIt` checks.
 
-**What is left.** An erasure that a leader of release 0.6.0 began drops such a post as it always did. While that node leads, its own code judges the post, which no fix can change.
+**What was left.** An erasure that a leader of release 0.6.0 began drops such a post as it always did. While that node leads, its own code judges the post, which no fix can change.
 A later leader of this release has a bar that states the whole extent, and no entry that says that the erasure failed. It cannot take silence for failure, since a call of 0.6.0 is tied to no term: if its node leads again, it goes on with the devices that it had listed, and succeeds.
 A post of another device that was stored in between would outlive that delete. Having gateways keep all such posts until the upgrade is complete would be safe, but would fill their memory under a hold, and was not built.
-`TestAFailedDeleteOfAnOldLeaderKeepsNoPostOut` is expected to fail.
+[Upgrades now roll only from cluster version 6](../dropping-old-versions.md#raising-it-to-version-6), so no leader of 0.6.0 runs beside this release, and no post waits across the stop.

@@ -1,6 +1,6 @@
 # After going back to 0.6.0, a note of 0.6.1 keeps promotions from ending
 
-State: open
+State: fixed
 
 **Found by** a tester, a model.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** That of [old_leader_never_ends_promotion](old_leader_never_ends_promotion.md). The topology notes what a promotion left behind, and only an upgraded node takes the note away. By the code, the same holds for the mark that an override of a standby leaves until its next round.
 
-**Fix.** None yet. Without the note, such a promotion would exit with 0. Without the mark, the standby could go back to an earlier backup. Neither a promotion nor an override can wait for an upgrade, as [a new source](new_source_in_upgrade_blocks_promotion.md) does.
+**In 0.6.1** there was no fix. Without the note, such a promotion would exit with 0. Without the mark, the standby could go back to an earlier backup. Neither a promotion nor an override can wait for an upgrade, as [a new source](new_source_in_upgrade_blocks_promotion.md) does.
 
-**Tests.** `TestAPromotionDuringAnUpgradeLeavesNoFieldThatTheLastReleaseLacks` is expected to fail. It shows the note, as the simulator cannot run that release.
+**Closed.** [Upgrades now roll only from cluster version 6](../dropping-old-versions.md#raising-it-to-version-6). So a cluster that this release has promoted cannot go back to 0.6.0. A note from before is dropped as the version rises.
+
+**Tests.** `TestTheRiseFromVersion5MendsWhatTheOlderReleaseLeft` and `TestAStandbyThatWasStoppedAsAWholeGoesOn`.

@@ -1,6 +1,6 @@
 # Before version 6, an old delete dropped the posts that came during a restart
 
-State: partly fixed
+State: fixed
 
 **Found by** the model that tested the fix of [earlier_delete_drops_left_writes](earlier_delete_drops_left_writes.md).
 
@@ -11,7 +11,7 @@ State: partly fixed
 **Fix.** The floor passes an entry 65 s after a cut has covered it, in every release. So a bar behind the floor is at least that old, and keeps out no younger post.
 Each replica of this release also notes the machine's uptime at its last bar.
 
-**What is left.** Until the version has risen, a post is still dropped and counted if its gateway and all replicas of its group have restarted, those after a reboot or from release 0.6.0, the gateway [recalls no cut](delete_before_outage_drops_later_posts.md) from after the last bar, the post came before any of those replicas ran, and either it has waited over 65 s or the floor has not passed the last bar.
+**What was left.** Until the version has risen, a post is still dropped and counted if its gateway and all replicas of its group have restarted, those after a reboot or from release 0.6.0, the gateway [recalls no cut](delete_before_outage_drops_later_posts.md) from after the last bar, the post came before any of those replicas ran, and either it has waited over 65 s or the floor has not passed the last bar.
 
 **Why no fix can close it.** Take two runs in which a gateway starts alone, takes a post whose sender leaves, and later meets replicas that have just started from checkpoints of 0.6.0.
 
@@ -23,6 +23,8 @@ Only the files' times differ, and those are of a wall clock that may have been s
 
 A replica of this release keeps its record [in a file beside the checkpoint](held_restart_drops_unrelated_posts.md). Where that has an erasure, the erasure drops no post of other points.
 
-**Tests.** `TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfARestart` fails under the mutant `bars-floor`. `TestAnOldErasureThatIsInNoCheckpointDropsNoPostOfALongOutage` shows the rest.
-
 **Cost.** None.
+
+**Closed.** [Upgrades now roll only from cluster version 6](../dropping-old-versions.md#raising-it-to-version-6). So no cluster stays at version 5. Its record is in every checkpoint from the first start of the new program, and writers are let in only after that.
+
+**Tests.** `TestAnOldErasureDropsNoPostOfARestart` and `TestAnOldErasureDropsNoPostOfALongOutage`.

@@ -1,6 +1,6 @@
 # A short restore was refused after it had succeeded
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester of the operator's tools. Release 0.6.0 does the same.
 
@@ -12,6 +12,8 @@ State: partly fixed
 
 The field waits for cluster version 6, so the fault remains until an upgrade is complete. A line sent before the first step would need no field, but can be lost with its node.
 
-**Tests.** `TestARestoreWhoseAnswerWasLostSucceedsWhenRepeated`, seen to fail. `TestARestoreWhoseAnswerWasLostInAnUpgradeSucceedsWhenRepeated` is expected to fail.
-
 **Cost.** One more key in the topology.
+
+**Closed.** [Upgrades now roll only from cluster version 6](../dropping-old-versions.md#raising-it-to-version-6). So the field is always written.
+
+**Tests.** `TestARestoreWhoseAnswerWasLostSucceedsWhenRepeated`, seen to fail.

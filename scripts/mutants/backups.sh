@@ -9,7 +9,6 @@ mutant store-down backup/judge.go 'cancel(); !up {' 'cancel(); !up && false {' .
 mutant store-hung-read backup/judge.go 'b.stop(errStoreStalled)' '' ./internal/sim/promises -run EveryFaultOfAnObject/slice_hung/restore
 mutant store-resume backup/patient.go 'return fmt.Errorf("read %s: %w", b.key, err)' 'ended = true; return nil' ./internal/sim/promises -run OutageOfReads
 mutant backup-stalled node/backups.go 'n.Stuck() != nil || n.Store.ReadsStalled()' 'false' ./internal/sim/promises -run WithoutAStalledDisk
-mutant restore-version backup/versions.go 'if t.Has(b.Version) {' 'if true {' ./internal/sim/promises -run AllThatIsAskedOrNothing
 mutant restore-room backup/restore.go 'err = a.checkRoom(ctx, puts)' '' ./internal/sim/promises -run WithoutRoomForItsBoards
 mutant backup-other-window backup/describe.go ' && f.InWindow(d.Control.Topology().SliceNanos)' '' ./internal/sim/promises -run ABulkWriteOutlastsARestore
 mutant lockout-check backup/lockout.go 'err = check()' '' ./internal/sim/promises -run AnOrderToFollow

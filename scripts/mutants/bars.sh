@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # The record of bars, and what else goes with a device.
 mutant bars-inherited storage/home/bars.go 'len(barred) > 0 {' 'false {' ./internal/sim/promises -run AnErasureKeepsOutJust
-mutant bars-shared storage/home/bars.go 'stats.SharesBars || !r.svc' 'true || !r.svc' ./internal/sim/promises -run AnErasureKeepsOutJust
+mutant bars-shared storage/home/bars.go 'if stats.SharesBars {' 'if true {' ./internal/sim/promises -run AnErasureKeepsOutJust
 mutant bars-own-clock storage/home/bars.go 'if moment.SameClock(now) {' 'if false {' ./internal/sim/promises -run WhileAClusterComesBack
 mutant bars-aged storage/home/bars.go 'return stats.LastBar != 0 &&' 'return false &&' ./internal/sim/promises -run WhileAClusterComesBack
 mutant bars-share-whole storage/state/bar.go ' || s.LastBar > e.Checked' '' ./internal/storage/state -run BarsOfEarlierReleases
@@ -18,8 +18,7 @@ mutant join-overtaken gateway/write/load.go 'case joined && IsOvertaken(at.Err):
 mutant align-era storage/state/transfer.go 'if e.Era &&' 'if false &&' ./internal/storage/state -run ADeviceThatReturns
 mutant ready-cutoffs storage/state/transfer.go 's.closeExpired(e.Cutoffs)' '' ./internal/storage/state -run ExpiredWholeKeeps
 mutant join-divided gateway/write/split.go 'if t.IsJoined != nil &&' 'if false &&' ./internal/sim/promises -run AJoinedPartWhoseGroupSplits
-mutant bars-mixed-move storage/regroup/regroup.go 'if t.Common() < cluster.Version6 {' 'if false {' ./internal/sim/promises -run NoDeviceMovesWhile
-mutant bars-floor storage/state/bar.go 'if asked(o) &&' 'if false &&' ./internal/sim/promises -run ThatIsInNoCheckpoint
+mutant bars-floor storage/state/bar.go 'if asked(o) &&' 'if false &&' ./internal/storage/state -run Bar
 mutant cut-recalled replication/control/pastcuts.go 'return c.recalled' 'return nil' ./internal/sim/promises -run AGatewayRecalls
 mutant bars-noted storage/home/bar_note.go 'int64(uptime - note.Uptime)' 'int64(uptime - uptime)' ./internal/sim/promises -run ReplicasDateTheirErasures
 mutant bars-reopened storage/state/retention.go 's.LastBar = s.Applied' '' ./internal/sim/promises -run RenameBringsNoExpiredPointBack

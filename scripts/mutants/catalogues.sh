@@ -26,7 +26,6 @@ mutant prune-clock backup/archive/plan.go 'p.outdated(line, i, stored)' 'stored 
 mutant prune-asks-nodes backup/manage.go 'policy.InUse, policy.Adding =' '_, _ =' ./internal/sim/promises -run APruneSpares
 mutant restore-overtaken backup/choose.go 'return err == nil && c.Consider' 'return false && err == nil && c.Consider' ./internal/sim/promises -run APruneOvertakes
 mutant recheck-all backup/archive/inventory.go 'slices.Concat(shared, v.others[stem])' 'shared[:1]' ./internal/sim/promises -run EveryUpload
-mutant backup-older-nodes backup/owner.go 'if older == nil {' 'if true {' ./internal/sim/promises -run LastReleaseMakeAndPrune
 mutant backup-line backup/archive/place.go 'site > firstSite {' 'false {' ./internal/e2e -run KeepsItsBackupsApart
 mutant backup-of-a-copy backup/choose.go ' && c.Head.Admits(name, t)' '' ./internal/e2e -run IdenticalCopyLoses
 mutant backup-names backup/archive/place.go 'named && c.Head' 'false && named && c.Head' ./internal/e2e -run BehindItsNamesKeepsItsBackups

@@ -6,5 +6,5 @@ mutant rename-shorter-rule tools/rename/retention.go '(old == 0 || old > next) &
 mutant standby-override replication/control/override.go 't.DoubtStandby(r.Cut)' '' ./internal/sim/promises -run RegainsWhatAnOverrideLost
 mutant standby-heirs node/standby.go 't.DoubtStandby(p.cut)' '' ./internal/sim/promises -run RegainsWhatAnOverrideLost
 mutant standby-as-is backup/standby_orders.go 'sb.Stage < cluster.Retreating:' 'false:' ./internal/sim/promises -run NoPromotionSpoils
-mutant standby-release-again backup/standby_orders.go 'if t.Standby == nil && t.Has(cluster.Version5) {' 'if t == nil {' ./internal/sim/promises -run MissedThePromotion
+mutant standby-release-again backup/standby_orders.go 'if _, err = s.Leaders.Fence(ctx, state.StandbyFence(cut.Clock(), false));' 'if _ = state.StandbyFence(cut.Clock(), false);' ./internal/sim/promises -run MissedThePromotion
 mutant standby-lease backup/standby_settle.go 'registry.RevocationTime' '0' ./internal/sim/promises -run AStandbySettlesOnly

@@ -1,7 +1,6 @@
 # shellcheck shell=bash
 mutant drained-never-lost replication/control/roll.go 'n.State == cluster.Draining && s.roll.Of(t, n).Lost' 'n.State == cluster.Draining && false' ./internal/sim/promises -run DiedInAMove
 mutant split-awaits-drained storage/home/split.go 'r.svc.Control.Down(t.Node(n))' 't.Node(n).Gone()' ./internal/sim/promises -run DiedInASplit
-mutant backup-beside-drained backup/owner.go 'LongDown(n)' 'Down(n)' ./internal/sim/promises -run OlderDrainedNode
 mutant no-call-back net/liveness/roll.go 'r == nil || !r.failing' 'r == nil || true' ./internal/sim/promises -run WalledJoiner
 mutant no-taking-back replication/placement/replicas.go 'slices.Contains(group.Replicas, n)' 'slices.Contains(group.Members(), n)' ./internal/replication/placement -run TakenBack
 mutant rebuild-waits replication/placement/replicas.go 'max(limit, leastRebuilds)' 'max(limit, 0)' ./internal/replication/placement -run WhateverTheLimit

@@ -7,6 +7,5 @@ mutant unstored-text api/influxql/texts.go 'if !someSeries {' 'if !someSeries ||
 mutant increase-exact sampling/fold/cell.go 'rounds := p.area == Rises' 'rounds := true' ./internal/sampling/fold -run OwnRises
 mutant kinds-counted storage/home/read.go 'found[unsure[i].Series] = n > 0' 'found[unsure[i].Series] = n >= 0' ./internal/storage/home -run MeansItsText
 mutant kinds-beside gateway/kinds.go 'return l.YieldsToNumbers && found' 'return false && found' ./internal/e2e -run WhateverStandsBeside
-mutant kinds-older gateway/kinds.go 'return q.scope.Kinds ==' 'return false && q.scope.Kinds ==' ./internal/gateway -run AskedForText
 mutant text-any-pattern api/influxql/select.go '!selected && !testsForAnyText(st)' '!selected' ./internal/e2e -run OnTextAgree
 mutant text-outer api/influxql/subquery.go 'if columns[name] == ql.String {' 'if columns[name] == ql.Time {' ./internal/e2e -run OnTextAgree

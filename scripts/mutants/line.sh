@@ -1,7 +1,6 @@
 # shellcheck shell=bash
 # The line in which writes wait, and the posts that it joins.
 mutant write-outage gateway/write/line.go 'way.OnOutage(l.outage)' 'way.OnOutage(func() {})' ./internal/sim/overload -run 'Outage|Wedged|DeadControl'
-mutant types-early gateway/write/client.go '!c.cfg.Control.Topology().Has(cluster.Version5) {' 'false {' ./internal/sim/promises -run NoTypeIsLogged
 mutant bar-withdrawn gateway/write/awaited.go 'if s.Withdrawn {' 'if false {' ./internal/storage/home -run WithdrawnOnItsWay
 mutant withdrawn-write gateway/write/load.go 'case p.withdrawn():' 'case false:' ./internal/gateway/write -run Withdrawn
 mutant left-backdated gateway/write/trip.go 'if trip.Standing != nil {' 'if false {' ./internal/storage/home -run LeftUndoes

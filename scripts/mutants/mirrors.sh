@@ -3,10 +3,6 @@
 mutant mirror-put storage/state/registry.go 'e.Mirrors != nil &&' 'false &&' ./internal/storage/state -run LateIDsOfAnEarlier
 mutant mirror-trace backup/standby_settle.go 'IfNew: old.Key == ""' 'IfNew: false' ./internal/backup -run LateCopyOfANewToken
 mutant trail-made-way backup/standby_trail.go 'oldest = timeOfEvent(kept[i])' '' ./internal/backup -run ATrailGetsAll
-mutant promotion-stand-in backup/standby_upgrade.go 'Stage == cluster.Releasing' 'Stage > cluster.Releasing' ./internal/sim/promises -run ThatItsLeaderCannot
-mutant follow-mixed backup/standby_orders.go 't.Common() < cluster.Version6' 'false' ./internal/sim/promises -run WouldEndNoLockout
-mutant promotion-slow backup/standby_upgrade.go 'standsIn: true' 'standsIn: false' ./internal/sim/promises -run HoweverSlowly
 mutant promotion-doubted backup/standby_follow.go 'case next.Shown.Backup == "":' 'case false:' ./internal/sim/promises -run AnOverrideMeets
 mutant promotion-late-doubt model/cluster/standby.go 'sb.Stage == Releasing &&' 'false &&' ./internal/sim/promises -run AnOverrideMeets
-mutant promotion-stale-turn backup/standby_follow.go 'if t.Standby == nil { // another' 'if false { // another' ./internal/sim/promises -run ALateStandIn
 mutant promotion-disowns backup/standby_follow.go 'retention.Disown(t)' '' ./internal/sim/promises -run OfAPromotedStandbyGiveWay

@@ -16,7 +16,7 @@ mutant doubtful-walk-kept sampling/stitch/anchors.go 'p.walks[:asked], true' 'p.
 mutant doubtful-rival-kept sampling/stitch/anchors.go '= !sure, p.doubt || !sure; larger && sure' '= false, p.doubt || !sure; larger' ./internal/sampling/stitch -run Doubt
 mutant doubtful-sketch-kept sampling/stitch/sketch.go 'before, p.walks = nil, nil' 'before = nil' ./internal/sampling/stitch -run Doubt
 mutant former-replicas gateway/gateway.go 'q.repeatable = true' '' ./internal/gateway -run ReplicasThatMove
-mutant no-tabs gateway/round.go 'q.repeatable && q.topo.Has(cluster.Version6)' 'false' ./internal/gateway -run ShareNoHolderKeepTheBudget
+mutant no-tabs gateway/round.go 'if q.repeatable {' 'if false {' ./internal/gateway -run ShareNoHolderKeepTheBudget
 mutant no-wait-for-runs gateway/overdrawn.go 'q.began+q.timeout()/2-' 'q.began-' ./internal/gateway -run ShareNoHolderKeepTheBudget
 mutant no-seal-for-credit gateway/overdrawn.go 'q.sealNow(ctx, q.groupsOn(sites))' '' ./internal/gateway -run PullALargeFile
 mutant replies-past-budget gateway/round.go 'q.repeatable && traffic.left() < 0' 'false' ./internal/gateway -run OwnMessagesKeep

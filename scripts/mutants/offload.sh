@@ -7,7 +7,7 @@ mutant offload-bad-source storage/remote/object.go 'f.whole.Sum64() != f.ref.Che
 mutant offload-hedge storage/remote/fetch.go 'r.hedged >= mostHedges' 'false' ./internal/storage/remote
 mutant offload-read-back storage/remote/remote.go 'whole := xxhash.New()' 'whole := xxhash.New(); if whole != nil { return nil }' ./internal/sim/promises -run SpoilsUploads
 mutant offload-mounted storage/offload/owner.go 'func (s *Service) mustOwn(ctx context.Context, id uint64) error {' 'func (s *Service) mustOwn(ctx context.Context, id uint64) error { if id != 0 { return nil }' ./internal/sim/promises -run NotMounted
-mutant offload-shared-store storage/offload/change.go 'err != nil || req.Entry == 0' 'true || req.Entry == 0' ./internal/sim/promises -run DoesNotShare
+mutant offload-shared-store storage/offload/change.go 'err != nil || req.Trial' 'true || req.Trial' ./internal/sim/promises -run DoesNotShare
 mutant offload-delay storage/offload/sweep.go 'w.Runtime.Now()-since >= delay' 'true' ./internal/sim/promises -run ByTheDelay
 mutant offload-site storage/offload/owner.go ' && tt.samePlace(s.here())' '' ./internal/sim/promises -run NeitherACopy
 mutant offload-yield storage/offload/owner.go 'tt.Shared = true' '' ./internal/sim/promises -run NeitherACopy
@@ -34,4 +34,3 @@ mutant proxy-refusal storage/store/answers.go ' || slices.Contains(lastingStatus
 mutant offload-side-wait storage/sides/fetch.go 'ended, farPatience)' 'ended, time.Hour)' ./internal/sim/promises -run SideFilesThatWait
 mutant offload-side-slot storage/sides/build.go 'building = s.buildingFar' '' ./internal/sim/promises -tags checked -run SideFilesThatWait
 mutant offload-purge-turn storage/upkeep/scheduler.go 'return pace.RewriteOffloaded' '' ./internal/sim/promises -run APurgeThatWaits
-mutant yielded-too-early storage/offload/owner.go 'if t.Has(cluster.Version6) {' 'if true {' ./internal/sim/promises -run YieldsWithNoNewField

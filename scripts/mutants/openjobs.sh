@@ -4,7 +4,6 @@ mutant job-unawaited storage/home/inventory.go 'node == req.Node }) > 0' 'node =
 mutant job-unshown storage/home/summary.go 'l.Node(node).State == cluster.Draining' 'node == 0' ./internal/sim/promises -run EveryJobOutlasts
 mutant job-unconfirmed storage/home/jobholders.go 'recentCopies = time.Second' 'recentCopies = time.Hour' ./internal/sim/promises -run EveryJobOutlasts
 mutant job-one-copy storage/holder/secure.go 'len(sources) >= f.Copies' 'len(sources) >= 1' ./internal/sim/promises -run MakesUpForItsLostCopies
-mutant job-of-old-leader node/operator.go '!release.Jobless && !idle' '!release.Jobless && !idle && false' ./internal/sim/promises -run LeaderThatIsNotUpgraded
 mutant steps-end-with-term storage/home/replace_stage.go 'begin.Runner = step.gateway' '' ./internal/sim/promises -run LongReplacementOutlasts
 mutant steps-unasked storage/home/replace_resume.go '_ = r.resumeSteps(ctx, gateway)' '_ = ctx' ./internal/sim/promises -run LongReplacementOutlasts
 mutant strays-kept storage/home/replace_resume.go 'r.staging.forsake(due[gateway])' '' ./internal/sim/promises -run NoGatewayKnows

@@ -3,7 +3,7 @@
 mutant param-unknown api/params.go 'case slices.Contains(tokenParams, name):' 'case true:' ./internal/api -run WithAnUnknownParameter
 mutant field-unwanted api/params.go 'r.ContentLength == 0' 'true' ./internal/api -run ThatTakesNoFields
 mutant field-of-other-action model/backups/fields.go 'if field.given &&' 'if false &&' ./internal/e2e -run ChangeIgnoresASetting
-mutant refused-replacement-bars storage/home/erasing.go '(around), nil)' '(around), []state.Barred{{Extent: extent, Onsets: []state.Onset{{Moment: e.moment}}}})' ./internal/sim/promises -run 'ThatErasesNothing|KeepsNoPostOutDuring'
+mutant refused-replacement-bars storage/home/erasing.go 'Statement(nil)' 'Statement([]state.Barred{{Extent: extent, Onsets: []state.Onset{{Moment: e.moment}}}})' ./internal/sim/promises -run 'ThatErasesNothing|KeepsNoPostOutDuring'
 mutant replace-unstated storage/state/replace.go 's.recordBar(e.Barred)' '' ./internal/sim/promises -run AnErasureKeepsOutJust
 mutant delete-reach storage/home/erase.go 'until = entry.Next' '' ./internal/storage/home -run FailsPartWay
 mutant erasing-holds storage/home/overtaken.go 'e.began >= arrived &&' 'false &&' ./internal/storage/home -run ComesDuringADelete

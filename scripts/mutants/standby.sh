@@ -23,7 +23,5 @@ mutant standby-seed-ids backup/standby_settle.go 'ids.DeleteIDs[i].Finished = fa
 mutant standby-sender-first backup/standby_orders.go 'min(restoreRun, t.Restore.Run)' 't.Restore.Run' ./internal/e2e -run AnOrderThatIsReadAfter
 mutant standby-put-back backup/standby_follow.go 'case newest > sb.Shown.Backup:' 'case false:' ./internal/sim/promises -run ASourceThatWasPutBack
 mutant standby-hung-reads backup/standby_follow.go 'errors.Is(err, errStoreStalled)' 'false' ./internal/sim/promises -run ReadsThatHangHoldNo
-mutant lockout-version backup/restore.go 'ctx, cluster.Version6, check' 'ctx, cluster.Version5, check' ./internal/sim/promises -run WhileNodesCanGoBack
 mutant promotion-successor backup/standby_follow.go 'heir != "" {' 'heir == "-" {' ./internal/sim/promises -run SourcesSuccessor
 mutant route-slow-round replication/route/route.go 'return tries%cluster.Copies == 0' 'return true' ./internal/replication/route
-mutant new-source-in-upgrade backup/standby_orders.go '&& needsMark(' '&& false && needsMark(' ./internal/sim/promises -run ANewSourceDuringAnUpgrade

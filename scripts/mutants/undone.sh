@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # What keeps an erasure from being undone, or from taking more than was meant.
-mutant mirror-ids backup/standby_settle.go 'exactly := areAll' 'exactly := false' ./internal/sim/promises -run SentBackForgets
+mutant mirror-ids backup/standby_settle.go 'if areAll {' 'if false {' ./internal/sim/promises -run SentBackForgets
 mutant mirror-progress storage/state/mirror_ids.go 'for len(s.deletions.order) > 0' 'for false' ./internal/sim/promises -run OverwrittenForgets
 mutant mirror-late storage/state/mirror_ids.go 'placeOfTurn(turn) < s.MirroredTurn ||' '' ./internal/storage/state -run LateIDsOfAnEarlier
 mutant replace-expired storage/state/replace.go 's.LastReopen > since' 'false' ./internal/e2e -run BringsNoExpiredPointBack

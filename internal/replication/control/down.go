@@ -26,11 +26,6 @@ func (c *Client) Absent(node cluster.NodeID) bool { return c.cfg.Peers.Absent(no
 // It may come back, and may have the only copy of a file, so whatever needs its data must go on waiting.
 func (c *Client) Down(n cluster.Node) bool { return c.downFor(n, 0) }
 
-// LongDown is Down, but a draining member must have been absent for as long as it takes to declare another dead.
-func (c *Client) LongDown(n cluster.Node) bool {
-	return c.downFor(n, cmp.Or(c.cfg.DeadAfter, DefaultDeadAfter))
-}
-
 func (c *Client) downFor(n cluster.Node, least time.Duration) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
@@ -17,7 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/home"
-	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -164,18 +162,4 @@ func TestAnEntryOfAnEarlierTermIsNotProposed(t *testing.T) {
 		_, _, err := host.ProposeInTerm(context.Background(), 0, host.Status(0).Term-1, state.Encode(&state.Bar{}, nil))
 		r.require(cluster.Is(err, cluster.NotLeader), "got %v", err)
 	})
-}
-
-// The bar is that of a leader of release 0.6.0, whose delete then erases nothing.
-func TestAFailedDeleteOfAnOldLeaderKeepsNoPostOut(t *testing.T) {
-	var broken error
-	onOneNode(t, func(r *rig) {
-		from := r.leftSender()
-		former, err := (&leaders.DeleteRequest{Selectors: []string{"f0"}, Last: math.MaxInt64}).MarshalMsg(nil)
-		r.must(err)
-		_, _, err = r.Home.Host.ProposeWithin(context.Background(), 0, state.Encode(&state.Bar{}, former), 0)
-		r.must(err)
-		broken = r.post(from, r.partOf(1))
-	})
-	knownbug.Expect(t, "failed_erasure_drops_post", broken, `.*a delete overtook the write on its way to group 0, which has stored none of it: its sender has left`)
 }
