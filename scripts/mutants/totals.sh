@@ -16,3 +16,4 @@ mutant lines-subquery query/plan/lines.go 'return next < len(f.cuts) &&' 'return
 mutant lines-before-rise gateway/fold_devices.go 'if p.Uncut && p.DrawsLines() &&' 'if false &&' ./internal/gateway -run UntilTheVersionRisesAnIntegral
 mutant group-by-all query/plan/group.go 'seen && other != value {' 'seen && other != value && false {' ./internal/api/influxql -run GroupingByAllTags
 mutant tag-elsewhere api/influxql/texts.go 'if len(found) == 0 {' 'if len(found) >= 0 {' ./internal/e2e -run AnAdHocFilter
+mutant count-masks storage/state/count.go 'if holes.Masked() {' 'if false {' ./internal/storage/state -run Model

@@ -82,7 +82,8 @@ func (w *world) checkKept(index uint64, sel Selection) {
 		runs = append(runs, w.run(unsealing.Files[p.File].ID, p.Series))
 	}
 	unsealing.Finish(reading, runs, sel.Last)
-	for _, view := range reading.Views {
+	sealed := w.count(reading.Views, sel.Last)
+	for i, view := range reading.Views {
 		got := head.AppendPoints(nil, view.T, view.V, nil)
 		for _, r := range view.Runs {
 			got = head.MergeInto(got, around(w.run(r.File.ID, view.ID), view.Hidden.In(r.File.ID)))
@@ -90,6 +91,9 @@ func (w *world) checkKept(index uint64, sel Selection) {
 		got, want := head.Within(got, view.First, sel.Last), w.visible(view.Series, index, sel.First, sel.Last)
 		if !slices.EqualFunc(got, want, func(a, b head.Point) bool { return a.T == b.T && sameBits(a.V, b.V) }) {
 			w.t.Fatalf("%v at index %d of %d, with its sealed runs kept:\n got %v\nwant %v", view.Series, index, w.index, got, want)
+		}
+		if count := len(view.T) + int(sealed[i]); count != len(want) {
+			w.t.Fatalf("%v at index %d, with its sealed runs kept, counts %d points of %d", view.Series, index, count, len(want))
 		}
 	}
 }
