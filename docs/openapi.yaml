@@ -362,6 +362,31 @@ paths:
               schema: {type: object, required: [baton, clear], properties: {baton: {type: string}, clear: {type: boolean}}}
         "204": {description: "It is renewed or returned, or has passed on."}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/move-spared:
+    post:
+      operationId: moveSpared
+      summary: Give the values that retention has spared another name or other labels, in a step of a rename
+      parameters:
+        - {name: baton, in: query, required: true, description: The baton's number., schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [series]
+              properties:
+                series: {type: array, minItems: 1, items: {type: string}, description: Selectors.}
+                devices: {type: array, items: {type: object, additionalProperties: {type: string}}, description: "If given, only series with exactly such labels count."}
+                start: {$ref: "#/components/schemas/Time"}
+                end: {$ref: "#/components/schemas/Time"}
+                name: {type: string}
+                labels: {type: object, additionalProperties: {type: string}, description: An empty value removes the label.}
+      responses:
+        "200":
+          description: So many values, whose own times lie in the range, have moved.
+          content: {application/json: {schema: {type: object, required: [values], properties: {values: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/fields:
     post:
       operationId: changeFields

@@ -95,7 +95,7 @@ func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w (nothing was changed)", explain(err))
-	case len(moves) == 0:
+	case len(moves) == 0 && !c.Yes:
 		fmt.Println("No points are left to move")
 		return nil
 	case !c.Yes:
@@ -111,7 +111,7 @@ func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 
 func moveAll(ctx context.Context, cluster *client.Client, change *rename.Change, moves []*rename.Move) error {
 	whole, told := describeMoves(moves), time.Now()
-	job := &rename.Job{Cluster: cluster, Progress: func(points int64) {
+	job := &rename.Job{Cluster: cluster, Change: change, Progress: func(points int64) {
 		if time.Since(told) >= 2*time.Second {
 			told = time.Now()
 			fmt.Fprintf(os.Stderr, "Moving %s: %s so far\n", whole, quantity(points, "point"))
@@ -120,7 +120,14 @@ func moveAll(ctx context.Context, cluster *client.Client, change *rename.Change,
 	if err := job.Run(ctx, moves); err != nil {
 		return fmt.Errorf("%w\nNothing is lost, but some points may be under both names. Run the same command again to go on", explain(err))
 	}
-	fmt.Println("Moved", describeLoss(int64(len(ofPoints(moves))), job.Moved))
+	switch {
+	case len(moves) > 0:
+		fmt.Println("Moved", describeLoss(int64(len(ofPoints(moves))), job.Moved))
+	case job.Spared > 0:
+		fmt.Println("Moved", quantity(int64(job.Spared), "value"), "that retention had spared")
+	default:
+		fmt.Println("No points are left to move")
+	}
 	change.Merge = true
 	left, err := change.Plan(ctx, cluster)
 	if len(left) > 0 {

@@ -175,6 +175,7 @@ func newServer(cfg Config) *server {
 	s.route("/api/v1/admin/delete", "POST", admin, byStep, s.joined(s.delete))
 	s.route("/api/v1/admin/replace", "POST", admin, byStep, s.joined(s.replace))
 	s.route("/api/v1/admin/baton", "POST", admin, byStep, s.joined(s.baton))
+	s.route("/api/v1/admin/move-spared", "POST", admin, byStep, s.joined(s.moveSpared))
 	s.route("/api/v1/admin/", "", admin, byStep, s.mount(cfg.Admin))
 	s.route("/api/", "", anyone, byStep, s.mount(nil))
 	s.route("/", "GET", anyone, byStep, s.mount(cfg.Page))

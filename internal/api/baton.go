@@ -7,6 +7,8 @@ import (
 	"strconv"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
 // Batons is the part of a leaders.Client that keeps renames apart from deletes.
@@ -14,6 +16,7 @@ type Batons interface {
 	TakeBaton(ctx context.Context, holder uint64) (number uint64, isClear bool, err error)
 	KeepBaton(ctx context.Context, number uint64, keep bool) error
 	CheckBaton(ctx context.Context, number uint64) (cluster.Cut, error)
+	MoveSpared(ctx context.Context, baton uint64, pick leaders.SparedRequest, renaming series.Renaming) (int, error)
 }
 
 // positiveParam returns zero if the parameter is missing.

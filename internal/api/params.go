@@ -15,16 +15,17 @@ import (
 
 // changeParams has the parameters that a route knows in such a request, beside those of a token. Other routes know none.
 var changeParams = map[string][]string{
-	"POST /write":                lineParams,
-	"POST /api/v2/write":         lineParams,
-	"POST " + writePathV3:        slices.Concat(lineParams, []string{"accept_partial"}),
-	"POST /api/v1/write":         databaseParams,
-	"POST /api/v1/bulk":          slices.Concat(databaseParams, []string{"baton"}),
-	"POST /api/v1/admin/replace": {"dry_run", "start", "end", "unchanged_since", "baton", "reason"},
-	"POST /api/v1/admin/baton":   {"take", "renew", "return"},
-	"POST /api/v1/admin/backup":  {"cluster_id"},
-	"POST /api/v1/admin/standby": {"era"},
-	"DELETE /api/v1/boards/{id}": {"version"},
+	"POST /write":                    lineParams,
+	"POST /api/v2/write":             lineParams,
+	"POST " + writePathV3:            slices.Concat(lineParams, []string{"accept_partial"}),
+	"POST /api/v1/write":             databaseParams,
+	"POST /api/v1/bulk":              slices.Concat(databaseParams, []string{"baton"}),
+	"POST /api/v1/admin/replace":     {"dry_run", "start", "end", "unchanged_since", "baton", "reason"},
+	"POST /api/v1/admin/baton":       {"take", "renew", "return"},
+	"POST /api/v1/admin/move-spared": {"baton"},
+	"POST /api/v1/admin/backup":      {"cluster_id"},
+	"POST /api/v1/admin/standby":     {"era"},
+	"DELETE /api/v1/boards/{id}":     {"version"},
 }
 
 var (

@@ -136,7 +136,9 @@ func (d *describer) put(ctx context.Context, blob archive.Blob, data []byte) err
 }
 
 func (s *Service) readNames(ctx context.Context, group cluster.GroupID, index, generation uint64) (*home.Reading, error) {
-	return s.Home.Read(ctx, group, index, &home.Selection{Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true, Generation: generation})
+	return s.Home.Read(ctx, group, index, &home.Selection{
+		Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true, Spared: true, Generation: generation,
+	})
 }
 
 func (d *describer) readSeries(ctx context.Context) error {
@@ -152,6 +154,9 @@ func (d *describer) readSeries(ctx context.Context) error {
 		}
 		reading, err := d.Home.Read(ctx, d.req.Group, d.req.Index, &sel)
 		if err != nil {
+			return err
+		}
+		if err := d.addSpared(ctx, &d.image, d.req.Group, d.req.Index, sel.IDs, d.req.Taken); err != nil {
 			return err
 		}
 		for i := range reading.Views {
@@ -173,6 +178,9 @@ func (d *describer) readSeries(ctx context.Context) error {
 }
 
 func (d *describer) add(view *home.View) {
+	if len(view.Runs)+len(view.T) == 0 { // it has only a spared value
+		return
+	}
 	kept := archive.Series{ID: view.ID, Name: view.Series, KeepFrom: math.MinInt64, Hidden: view.Hidden, Type: uint8(view.Type)}
 	for _, run := range view.Runs {
 		f := d.files[run.File.ID]

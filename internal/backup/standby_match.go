@@ -12,9 +12,11 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -32,7 +34,8 @@ type matcher struct {
 	*Service
 	req       *matchRequest
 	want      differ.Outline
-	clusterID uint64 // that made the wanted backup
+	spared    []retention.Spared // see sparedToMirror
+	clusterID uint64             // that made the wanted backup
 	files     map[*archive.File]openFile
 	decoder   decoder
 
@@ -82,7 +85,10 @@ func (m *matcher) run(ctx context.Context) error {
 		}
 		m.closeFiles(func(f *archive.File) bool { return lastUse[f] == i })
 	}
-	return m.flush(ctx)
+	if err := m.flush(ctx); err != nil {
+		return err
+	}
+	return m.mirrorSpared(ctx)
 }
 
 func (m *matcher) match(ctx context.Context, spans []differ.Span) (err error) {
@@ -168,10 +174,7 @@ func (m *matcher) retract(ctx context.Context, spans []state.Replaced) error {
 		if len(byGroup[g]) == 0 {
 			return nil
 		}
-		group, modulus := cluster.GroupID(g), homes.OfParts().Count
-		if g >= modulus || g+modulus < len(cut) { // it has come of a split
-			modulus *= 2
-		}
+		group, modulus := cluster.GroupID(g), leaders.ModulusOf(homes, g, len(cut))
 		_, err := route.Call(ctx, m.Control.Router(), group, retractMethod, &retractRequest{
 			Group: group, Modulus: modulus, Generation: t.Generation(), Entry: state.Retract{By: m.req.By, Spans: byGroup[g], Seen: cut[g]},
 		})

@@ -58,7 +58,8 @@ func (m *matcher) images(ctx context.Context, of side) (images []*archive.Image,
 		if err != nil {
 			return nil, 0, err
 		}
-		if slices.ContainsFunc(image.Series, func(s archive.Series) bool { return m.req.Share.has(s.Name) }) {
+		if slices.ContainsFunc(image.Series, func(s archive.Series) bool { return m.req.Share.has(s.Name) }) ||
+			slices.ContainsFunc(image.Spared, func(s retention.Spared) bool { return m.req.Share.has(s.Series) }) {
 			images = append(images, image)
 		}
 	}
@@ -92,7 +93,7 @@ func (m *matcher) findSpans(ctx context.Context) ([]differ.Span, error) {
 			want.Add(image, wantedFrom)
 		}
 	}
-	m.want, m.clusterID = want, clusterID
+	m.want, m.spared, m.clusterID = want, m.sparedToMirror(had, wanted), clusterID
 	return differ.Spans(have, want, sliceNanos), nil
 }
 
@@ -142,6 +143,9 @@ func (s *Service) serveOutline(ctx context.Context, req *outlineRequest) (*outli
 			view.Runs, seq = append(view.Runs, home.Run{File: unsealed, First: view.T[i], Last: view.T[j-1], Count: int64(j - i)}), seq+1
 		}
 		d.add(&view)
+	}
+	if err := s.addSpared(ctx, &d.image, req.Group, req.Index, sel.IDs, 0); err != nil {
+		return nil, err
 	}
 	reply.Image = d.image
 	for _, id := range slices.SortedFunc(maps.Keys(d.files), cluster.CompareFileIDs) {

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -30,7 +31,8 @@ const (
 type plan struct {
 	image     *archive.Image
 	selectors []selector.Selector
-	steps     [][]*archive.File // those that can be adopted come first
+	steps     [][]*archive.File  // those that can be adopted come first
+	spared    []retention.Spared // if there are any, they are one more step
 	adoptable int
 	defined   bool // the group has the image's series under their IDs
 	bytes     int64
@@ -62,6 +64,9 @@ func newPlan(image *archive.Image, req *stepRequest) (*plan, error) {
 	p.addSteps(whole)
 	p.adoptable = len(p.steps)
 	p.addSteps(others)
+	if p.spared = p.wantedSpared(req); len(p.spared) > 0 {
+		p.steps = append(p.steps, nil)
+	}
 	return p, nil
 }
 
@@ -172,7 +177,9 @@ func (st *step) run(ctx context.Context) error {
 		}
 		return st.restoreDeleteIDs(ctx, st.plan.image)
 	}
-	st.files = st.plan.steps[st.req.Step-1]
+	if st.files = st.plan.steps[st.req.Step-1]; st.files == nil {
+		return st.restoreSpared(ctx)
+	}
 	for _, f := range st.files {
 		st.reply.Done.Files++
 		st.reply.Done.Bytes += f.Ref.Size

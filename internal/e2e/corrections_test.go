@@ -175,7 +175,7 @@ func (s *site) moveT1(ctx context.Context, from, to string, before meddler) erro
 	if err != nil {
 		return err
 	}
-	return (&rename.Job{Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: before})), StepPoints: 70}).Run(ctx, moves)
+	return (&rename.Job{Change: &change, Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: before})), StepPoints: 70}).Run(ctx, moves)
 }
 
 func TestARenameThatIsCutShortAtAnyStepLosesNothing(t *testing.T) {
@@ -222,7 +222,7 @@ func TestARenameShortensAStepThatKeepsFailing(t *testing.T) {
 		}
 	})
 	change := rename.Change{Selectors: []string{`{site="north"}`}, Labels: map[string]string{"site": "south"}}
-	job := rename.Job{Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: disturb}))}
+	job := rename.Job{Change: &change, Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: disturb}))}
 	s.check(job.Run(t.Context(), must(change.Plan(t.Context(), s.client))))
 	if stored.rename("north", "south"); late < 3 {
 		t.Errorf("only %d steps failed", late)
@@ -337,7 +337,7 @@ func TestDeletesBesideARenameFindEachPointOnce(t *testing.T) {
 		}
 	})
 	change := rename.Change{Selectors: []string{"power"}, Labels: map[string]string{"site": "south"}}
-	job := rename.Job{Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: renewing{meddle}})), StepPoints: 70}
+	job := rename.Job{Change: &change, Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: renewing{meddle}})), StepPoints: 70}
 	err := job.Run(t.Context(), must(change.Plan(t.Context(), s.client)))
 	deletes.Wait()
 	s.check(err)

@@ -153,6 +153,7 @@ type query struct {
 	asked      chart.Grid // the range before widen
 	onlyPriced bool       // its plans are not going to be used
 	neighbours bool
+	spared     bool   // its scans, and their strings, take the values that retention has spared
 	sides      []side // where those lie
 
 	restarts   int  // that it has had

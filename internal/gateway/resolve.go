@@ -100,7 +100,7 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 
 // dropped reports whether the replica sent only the bill, as it took the query for over budget.
 func (g *groupPlan) dropped() bool {
-	return g.Bill.Series > 0 && len(g.Series)+len(g.Names)+len(g.Strings) == 0
+	return g.Bill.Series > 0 && len(g.Series)+len(g.Names)+len(g.Strings)+len(g.Spared) == 0
 }
 
 func sumBills(groups []*groupPlan) (total wire.Bill) {

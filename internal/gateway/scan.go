@@ -132,6 +132,7 @@ func (q *query) newScanning(ctx context.Context, items []*scan.Item) (*scanning,
 	for _, it := range items {
 		it.Limit(with, q.metadata, q.topo.Has(cluster.Version7))
 	}
+	q.spared = q.spared || scan.NeedCarries(items)
 	return s, with, err
 }
 
@@ -193,7 +194,7 @@ func (q *query) listDevices(ctx context.Context, text string) ([]series.Series, 
 	return devices, err
 }
 
-// listAside returns the first series that some selectors match, at any time.
+// listAside returns the first series that some selectors match, at any time. A spared value counts as a point.
 func (q *query) listAside(ctx context.Context, selectors []string, kinds series.Kinds, reduce chart.Reduction, limit int) ([]series.Series, error) {
 	return q.listBetween(ctx, selectors, math.MinInt64, math.MaxInt64, kinds, reduce, limit)
 }
@@ -205,6 +206,7 @@ func (q *query) listBetween(ctx context.Context, selectors []string, first, last
 	err = q.about(selectors, nil, first, last, func(sub *query) (err error) {
 		sub.scope.Kinds, sub.scope.Reduce = kinds, reduce
 		l := sub.newLister(series.Series{}, limit)
+		l.req.Spared = true
 		for err == nil && l.lacksNames() {
 			if err = l.round(ctx); l.kept > chart.BudgetBytes/2 {
 				return wire.TooManySeries(len(l.found) - 1)
@@ -263,16 +265,17 @@ func (s *scanning) resolve(ctx context.Context, items []*scan.Item, selectors []
 		for i := 0; i < len(s.shared) && ask.Enders; i++ {
 			ask.Shared = append(ask.Shared, s.shared[i].Enders()...)
 		}
-		groups, err := sub.resolve(ctx, wire.ResolveRequest{Selectors: selectors, Scan: ask}, exact)
+		groups, err := sub.resolve(ctx, wire.ResolveRequest{Selectors: selectors, Scan: ask, Spared: sub.spared}, exact)
 		if s.bytes += sumBills(groups).Bytes; err == nil && s.bytes > chart.BudgetBytes {
 			return wire.OverBudget(s.bytes, "the list of the %d series to be read and of their files needs %.1f MiB, and a request may use %d MiB; about %s of the range or of the series would fit",
 				sumBills(groups).Series, float64(s.bytes)/(1<<20), chart.BudgetBytes>>20, share(chart.BudgetBytes/2, s.bytes))
 		}
 		for _, g := range groups {
 			s.sources.Add(&scan.Group{At: g.at, Files: g.Files, Replicas: g.replicas.Nodes}, g.Series)
+			s.sources.AddSpared(g.Spared)
 		}
 		for _, name := range ask.Shared {
-			if slices.ContainsFunc(s.sources[name], func(s *scan.Source) bool { return s.AtHome }) {
+			if slices.ContainsFunc(s.sources[name].Sources, func(s *scan.Source) bool { return s.AtHome }) {
 				return wire.OverBudget(chart.BudgetBytes+1, "with: %.300v has over %d points in the range that are not sealed yet; a shorter range would fit", name, wire.MostShared)
 			}
 		}
@@ -333,7 +336,7 @@ func (s *scanning) again(ctx context.Context, lines []*scan.Line, first, last in
 func (s *scanning) refuseNamesakes() error {
 	selected, named := scan.Matcher(s.q.scope.Selectors, nil), scan.Matcher(nil, s.q.scope.Exact)
 	for i, l := range s.lines {
-		if i > 0 && s.lines[i-1].Series == l.Series || l.IsDerived() && (named(l.Series) || s.sources[l.Series] != nil && selected(l.Series)) {
+		if i > 0 && s.lines[i-1].Series == l.Series || l.IsDerived() && (named(l.Series) || s.sources[l.Series].Sources != nil && selected(l.Series)) {
 			return namedTwice(l.Series)
 		}
 	}

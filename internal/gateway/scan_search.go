@@ -98,7 +98,9 @@ func (s *scanning) seeRecent(ctx context.Context, f *search, t int64) error {
 			}
 			if carried := s.lasts.Carried(s.sources, l, t, !l.Item.Holds); carried != nil {
 				last, trace, settled := derive.Recent(&l.Item.Program, carried, t)
-				f.see(l, last, trace, settled)
+				if l.Item.Holds || !s.sources.SparesAt(l, last.T) { // only a span can tell whether that is a point
+					f.see(l, last, trace, settled)
+				}
 			}
 		}
 	})

@@ -198,6 +198,11 @@ func (q *query) learnTests(ctx context.Context, items []*scan.Item, groups []*gr
 						in.exact = append(in.exact, g.Series[k].Series)
 					}
 				}
+				for _, spared := range g.Spared {
+					if it.MayRead(input, spared.Series) {
+						in.exact = append(in.exact, spared.Series)
+					}
+				}
 			}
 			if err := q.learnTest(ctx, test, in); err != nil {
 				return err

@@ -73,6 +73,7 @@ func (f *stringFetch) ask(ctx context.Context, only []cluster.GroupID) (left []c
 	err = f.q.about(in.selectors, in.exact, in.first, in.last, func(sub *query) error {
 		sub.scope.Kinds = series.OnlyText
 		req := wire.ResolveRequest{Selectors: in.selectors, Strings: &f.wanted, Scan: &wire.ScanAsk{OnlyLast: in.onlyLast}, KeepSealed: !sub.fetchSealed}
+		req.Spared = sub.spared
 		groups, err := sub.askOnce(ctx, req, in.exact, asking{only: only})
 		if err != nil {
 			return err

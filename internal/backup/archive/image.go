@@ -16,7 +16,9 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/store"
 )
 
@@ -91,6 +93,11 @@ func DecodeImage(data []byte, shape Shape) (*Image, error) {
 		}
 		names[s.Name] = true
 	}
+	for _, one := range slices.Concat(m.Spared, m.Due) {
+		if !(&Series{Name: one.Series}).sound(shape) || !soundValue(one) {
+			return nil, fmt.Errorf("the spared value of %.200v is malformed", one.Series)
+		}
+	}
 	ids := make(map[cluster.FileID]bool, len(m.Files))
 	for i := range m.Files {
 		f := &m.Files[i]
@@ -100,6 +107,14 @@ func DecodeImage(data []byte, shape Shape) (*Image, error) {
 		ids[f.Ref.ID] = true
 	}
 	return m, nil
+}
+
+func soundValue(of retention.Spared) bool {
+	v := of.Value
+	if series.IsText(of.Series.Name) {
+		return v.Has && spell.Check(v.Text) == nil && v.V == spell.Code(v.Text)
+	}
+	return v.Has && v.Text == "" && !math.IsNaN(v.V) && !math.IsInf(v.V, 0)
 }
 
 func (s *Series) sound(shape Shape) bool {

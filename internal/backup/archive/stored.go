@@ -4,6 +4,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -18,6 +19,9 @@ type Image struct {
 	DeleteIDs []DeleteID        // that the group owned, oldest first
 	SpentIDs  []uint64          // the High of still older ones
 	Registry  [][]registry.Item // by registry.Space
+	// Spared are the values that outlast their expired points. Due take their places once the backup's rules have
+	// expired all that is due at the time that it was taken, as a standby's do.
+	Spared, Due []retention.Spared
 }
 
 // DeleteID is a delete that a repeat must not apply again.

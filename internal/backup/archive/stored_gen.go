@@ -5,6 +5,7 @@ package archive
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -350,8 +351,8 @@ func (z *Group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
 	for za0001 := range z.Series {
 		o, err = z.Series[za0001].MarshalMsg(o)
@@ -389,6 +390,22 @@ func (z *Image) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Registry", za0005, za0006)
 				return
 			}
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spared)))
+	for za0007 := range z.Spared {
+		o, err = z.Spared[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Due)))
+	for za0008 := range z.Due {
+		o, err = z.Due[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Due", za0008)
+			return
 		}
 	}
 	return
@@ -521,6 +538,48 @@ func (z *Image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+		if cap(z.Spared) >= int(zb0008) {
+			z.Spared = (z.Spared)[:zb0008]
+		} else {
+			z.Spared = make([]retention.Spared, zb0008)
+		}
+		for za0007 := range z.Spared {
+			bts, err = z.Spared[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Due")
+			return
+		}
+		if cap(z.Due) >= int(zb0009) {
+			z.Due = (z.Due)[:zb0009]
+		} else {
+			z.Due = make([]retention.Spared, zb0009)
+		}
+		for za0008 := range z.Due {
+			bts, err = z.Due[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Due", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -553,6 +612,14 @@ func (z *Image) Msgsize() (s int) {
 		for za0006 := range z.Registry[za0005] {
 			s += z.Registry[za0005][za0006].Msgsize()
 		}
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.Spared {
+		s += z.Spared[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.Due {
+		s += z.Due[za0008].Msgsize()
 	}
 	return
 }

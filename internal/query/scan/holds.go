@@ -69,6 +69,18 @@ func NeedEnders(items []*Item) bool {
 	})
 }
 
+// NeedCarries reports whether an answer of some items depends on a value from before its time.
+func NeedCarries(items []*Item) bool {
+	for _, it := range items {
+		for i := range it.Inputs {
+			if it.NeedsCarry(i) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // ender is a series whose points end the values of a line's input.
 type ender struct {
 	input      int
@@ -76,14 +88,14 @@ type ender struct {
 	atSameTime bool
 }
 
-// enders returns those of a line that have a source.
+// enders returns those of a line that have a source or a spared value.
 func (all Sources) enders(l *Line) (found []ender) {
 	for i, input := range l.Inputs {
 		if !l.Item.origins[i].ends {
 			continue
 		}
 		for _, name := range input.Enders() {
-			if len(all[name]) > 0 {
+			if _, known := all[name]; known {
 				found = append(found, ender{i, name, series.EndsAtSameTime(input, name)})
 			}
 		}

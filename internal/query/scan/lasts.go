@@ -77,7 +77,8 @@ func (l *Lasts) Carried(all Sources, line *Line, t int64, every bool) []derive.C
 
 // before reports whether it knows the last point before t. It may leave out one that has stopped holding by t-1. One that stops
 // at t still counts: a new point there may give no result, and so let the earlier result hold on.
-func (l *Lasts) before(last *derive.Carry, sources []*Source, t, hold int64) bool {
+func (l *Lasts) before(last *derive.Carry, of Stored, t, hold int64) bool {
+	sources := of.Sources
 	n := sort.Search(len(sources), func(i int) bool { return sources[i].First >= t })
 	for ; n > 0 && !last.Has && derive.HeldUntil(sources[n-1].Last, hold) >= t-1; n-- {
 		q := l.ask(sources[n-1], min(sources[n-1].Last, t-1))
@@ -86,12 +87,16 @@ func (l *Lasts) before(last *derive.Carry, sources []*Source, t, hold int64) boo
 		}
 		*last = q.Answer
 	}
+	if spared := of.spared; spared.Has && spared.T < t && (!last.Has || spared.T > last.T) {
+		*last = spared
+	}
 	return true
 }
 
 // between is before for a point that matters only if it is not earlier than from.
-func (l *Lasts) between(last *derive.Carry, sources []*Source, from, t int64) bool {
-	return l.before(last, within(sources, from, math.MaxInt64), t, 0)
+func (l *Lasts) between(last *derive.Carry, of Stored, from, t int64) bool {
+	of.Sources = within(of.Sources, from, math.MaxInt64)
+	return l.before(last, of, t, 0)
 }
 
 func (l *Lasts) ask(s *Source, upTo int64) *Question {

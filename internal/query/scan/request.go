@@ -32,6 +32,9 @@ func (r *Request) Add(task wire.ScanTask, s *Span) {
 		if i < len(s.Carried) {
 			task.Feeds[i].Carry = wire.ScanCarryOf(s.Carried[i])
 		}
+		if spared := s.spared; i < len(spared) && spared[i].T >= s.First { // an export moves First on
+			task.Feeds[i].Spared = wire.ScanCarryOf(spared[i])
+		}
 		for _, source := range within(sources, s.First, s.Last) {
 			at := mention(&r.Sources, r.sources, source, func() wire.ScanSource { return r.describe(source) })
 			task.Feeds[i].Sources = append(task.Feeds[i].Sources, uint32(at))

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/derive"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
@@ -37,20 +40,49 @@ func (s *Source) likely(first, last int64) int64 {
 	return min(s.Count, int64(float64(s.Count-s.Excess)*share)+2)
 }
 
-// Sources has those of each series, in time order.
-type Sources map[series.Series][]*Source
+// Sources has what the plans say of each series.
+type Sources map[series.Series]Stored
+
+// Stored is one series' sources, in time order, and the value that retention has spared of it.
+type Stored struct {
+	Sources []*Source
+	spared  derive.Carry
+}
+
+// sparedIn returns the spared value, if its time lies in [first, last].
+func (s Stored) sparedIn(first, last int64) derive.Carry {
+	if s.spared.T < first || s.spared.T > last {
+		return derive.Carry{}
+	}
+	return s.spared
+}
+
+// AddSpared takes a group's spared values.
+func (all Sources) AddSpared(values []retention.Spared) {
+	for _, one := range values {
+		stored := all[one.Series]
+		stored.spared = derive.Carry{Point: chart.Point{T: one.Value.T, V: one.Value.V}, Has: true}
+		all[one.Series] = stored
+	}
+}
+
+// SparesAt reports whether any input of a line has its spared value at a time.
+func (all Sources) SparesAt(l *Line, t int64) bool {
+	return slices.ContainsFunc(l.Inputs, func(name series.Series) bool { return all[name].sparedIn(t, t).Has })
+}
 
 // Add takes a group's plans, which must be for a later range than any added before.
 func (all Sources) Add(g *Group, plans []wire.SeriesPlan) {
 	for i := range plans {
 		p := &plans[i]
-		runs, loose := p.Runs, p.Loose
+		runs, loose, stored := p.Runs, p.Loose, all[p.Series]
 		for k := range p.Segments {
 			s := &p.Segments[k]
 			size := int(s.Loose) * stitch.PointBytes
-			all[p.Series] = append(all[p.Series], &Source{s, p, g, runs[:s.Runs], loose[:size]})
+			stored.Sources = append(stored.Sources, &Source{s, p, g, runs[:s.Runs], loose[:size]})
 			runs, loose = runs[s.Runs:], loose[size:]
 		}
+		all[p.Series] = stored
 	}
 }
 

@@ -29,6 +29,7 @@ type Span struct {
 	First, Last int64
 	Carried     []derive.Carry // of each input, once Lasts has found them
 	sources     [][]*Source    // of each input, and then of each ender
+	spared      []derive.Carry // likewise, where the time of its spared value lies in the span
 	enders      []ender        // that have points in it
 }
 
@@ -60,10 +61,10 @@ func (s *Span) countSources() (n int) {
 	return n
 }
 
-// Feeds reports whether every input that the line cannot do without has a source.
+// Feeds reports whether every input that the line cannot do without has a source or a spared value.
 func (all Sources) Feeds(l *Line) bool {
 	for i, name := range l.Inputs {
-		if !l.Item.Inputs[i].Optional && len(all[name]) == 0 {
+		if _, known := all[name]; !known && !l.Item.Inputs[i].Optional {
 			return false
 		}
 	}
@@ -96,10 +97,10 @@ func (all Sources) Cut(l *Line, first, last int64) (spans []*Span) {
 func (all Sources) seams(l *Line, first, last int64) []int64 {
 	var placed []*Source
 	for _, name := range l.Inputs {
-		placed = append(placed, within(all[name], first, last)...)
+		placed = append(placed, within(all[name].Sources, first, last)...)
 	}
 	for _, e := range all.enders(l) {
-		placed = append(placed, within(all[e.name], first, last)...)
+		placed = append(placed, within(all[e.name].Sources, first, last)...)
 	}
 	placed = slices.DeleteFunc(placed, (*Source).anywhere)
 	slices.SortStableFunc(placed, func(a, b *Source) int { return cmp.Compare(a.First, b.First) })
@@ -119,11 +120,13 @@ func (all Sources) seams(l *Line, first, last int64) []int64 {
 func (all Sources) span(l *Line, first, last int64) *Span {
 	s := &Span{Line: l, First: first, Last: last, sources: make([][]*Source, len(l.Inputs))}
 	for i, name := range l.Inputs {
-		s.sources[i] = within(all[name], first, last)
+		s.sources[i] = within(all[name].Sources, first, last)
+		s.spared = append(s.spared, all[name].sparedIn(first, last))
 	}
 	for _, e := range all.enders(l) {
-		if sources := within(all[e.name], first, last); len(sources) > 0 {
-			s.sources, s.enders = append(s.sources, sources), append(s.enders, e)
+		sources, spared := within(all[e.name].Sources, first, last), all[e.name].sparedIn(first, last)
+		if len(sources) > 0 || spared.Has {
+			s.sources, s.spared, s.enders = append(s.sources, sources), append(s.spared, spared), append(s.enders, e)
 		}
 	}
 	s.Sites = sitesOf(s.sources)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
@@ -112,6 +113,7 @@ type ResolveRequest struct {
 	Kinds   uint8 // a series.Kinds
 	// Strings, if not nil, asks for GroupPlan.Strings in place of plans.
 	Strings *manifest.Wanted
+	Spared  bool // that of a home.Selection
 }
 
 type Reduction struct {
@@ -150,6 +152,7 @@ type GroupPlan struct {
 	Late       int64
 	KeptSealed bool // that of the home.Reading
 	Strings    []string
+	Spared     []retention.Spared // without their strings
 }
 
 // Bill is what some series are charged.

@@ -5,6 +5,7 @@ package wire
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -660,8 +661,8 @@ func (z *GroupAt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Layout)
 	o, err = z.Bill.MarshalMsg(o)
 	if err != nil {
@@ -698,6 +699,14 @@ func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Strings)))
 	for za0004 := range z.Strings {
 		o = msgp.AppendString(o, z.Strings[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spared)))
+	for za0005 := range z.Spared {
+		o, err = z.Spared[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared", za0005)
+			return
+		}
 	}
 	return
 }
@@ -835,6 +844,27 @@ func (z *GroupPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+		if cap(z.Spared) >= int(zb0006) {
+			z.Spared = (z.Spared)[:zb0006]
+		} else {
+			z.Spared = make([]retention.Spared, zb0006)
+		}
+		for za0005 := range z.Spared {
+			bts, err = z.Spared[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -864,6 +894,10 @@ func (z *GroupPlan) Msgsize() (s int) {
 	s += msgp.BytesPrefixSize + len(z.Packed) + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0004 := range z.Strings {
 		s += msgp.StringPrefixSize + len(z.Strings[za0004])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Spared {
+		s += z.Spared[za0005].Msgsize()
 	}
 	return
 }
@@ -1293,8 +1327,8 @@ func (z *Reduction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -1352,6 +1386,7 @@ func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Spared)
 	return
 }
 
@@ -1532,6 +1567,14 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Spared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1546,7 +1589,7 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ResolveRequest) Msgsize() (s int) {
-	s = 1 + z.Ticket.Msgsize() + z.Spec.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 3 + z.Ticket.Msgsize() + z.Spec.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
@@ -1566,6 +1609,7 @@ func (z *ResolveRequest) Msgsize() (s int) {
 	} else {
 		s += z.Strings.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

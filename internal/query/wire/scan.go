@@ -102,6 +102,7 @@ type ScanFeed struct {
 	// A feed that is no input's has these, as in a derive.Ended. It needs cluster.Version7.
 	Ends       int // that input
 	AtSameTime bool
+	Spared     ScanCarry // the point of a derive.Spared; it needs cluster.Version7
 }
 
 // ScanCarry is a derive.Carry.

@@ -159,8 +159,8 @@ func (z ScanCarry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFeed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Carry.T)
@@ -172,6 +172,11 @@ func (z *ScanFeed) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.Ends)
 	o = msgp.AppendBool(o, z.AtSameTime)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt64(o, z.Spared.T)
+	o = msgp.AppendFloat64(o, z.Spared.V)
+	o = msgp.AppendBool(o, z.Spared.Has)
 	return
 }
 
@@ -263,6 +268,48 @@ func (z *ScanFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+		for zb0004 > 0 {
+			z.Spared.T, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared", "T")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Spared.V, bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared", "V")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Spared.Has, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared", "Has")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -277,7 +324,7 @@ func (z *ScanFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanFeed) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize
+	s = 1 + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize
 	return
 }
 

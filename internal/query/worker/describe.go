@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -40,6 +41,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	d.stored.begin(d.spec, w.cfg.Sides)
 	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
 	sel.Kinds, sel.Strings, sel.Drawn = (*series.Kinds)(&req.Kinds), req.Strings, req.Draw != 0
+	sel.Spared = req.Spared
 	if d.spec.Method != "" {
 		sel.MaxSeries = wire.MaxSeries
 	}
@@ -194,8 +196,11 @@ func (d *describer) describe(found *groupViews, heads []wire.HeadSpan) {
 	d.segments, d.runs, d.travel = d.segments[:0], d.runs[:0], d.req.Travel
 	d.wanted = wantedHeads{heads, wantedTravel * d.req.Travel}
 	for view := range found.each {
+		if view.Expired != nil {
+			d.addSpared(view)
+		}
 		if d.add(view); d.bytes > chart.BudgetBytes { // only the bill will be sent
-			d.plan.Series, d.segments, d.runs = d.plan.Series[:0], d.segments[:0], d.runs[:0]
+			d.plan.Series, d.plan.Spared, d.segments, d.runs = d.plan.Series[:0], nil, d.segments[:0], d.runs[:0]
 		}
 	}
 	d.plan.KeptSealed = found.KeptSealed
@@ -208,6 +213,16 @@ func (d *describer) encode() []byte {
 	data := wire.Borrow(&d.plan)
 	d.encoded = append(d.encoded, data)
 	return data
+}
+
+// addSpared lists a series' spared value, and bills it.
+func (d *describer) addSpared(view *home.View) {
+	value := view.Expired.Value
+	value.Text = ""
+	d.plan.Spared = append(d.plan.Spared, retention.Spared{Series: view.Series, Value: value})
+	b := wire.ScanBill(&wire.SeriesPlan{Series: view.Series})
+	d.plan.Bill.Add(b)
+	d.bytes += b.Bytes
 }
 
 // add splits a series into segments, and bills it.

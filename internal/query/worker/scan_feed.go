@@ -34,16 +34,19 @@ func (t *scanTask) openFeeds(which, count int) *pointStream {
 	s := &t.streams[which]
 	s.sources, s.carried = s.sources[:0], s.carried[:0]
 	for i := range t.inputs() {
-		s.sources, s.carried = append(s.sources, s.feed(t, i)), append(s.carried, t.Feeds[i].Carry.Derive())
+		s.sources, s.carried = append(s.sources, s.feed(t, i).withSpared()), append(s.carried, t.Feeds[i].Carry.Derive())
 		if test := t.call.tests[t.Program][i]; test != nil {
-			s.sources[i] = derive.Tested{Source: s.feeds[i], Test: test, Pause: t.pause}
+			s.sources[i] = derive.Tested{Source: s.sources[i], Test: test, Pause: t.pause}
 		}
 	}
 	for i := t.inputs(); i < count; i++ {
 		ender := &t.Feeds[i]
-		s.sources[ender.Ends] = &derive.Ended{Source: s.sources[ender.Ends], By: s.feed(t, i), AtSameTime: ender.AtSameTime}
+		s.sources[ender.Ends] = &derive.Ended{Source: s.sources[ender.Ends], By: s.feed(t, i).withSpared(), AtSameTime: ender.AtSameTime}
 	}
 	s.Reset(t.call.programs[t.Program], t.First, t.Last, s.carried, s.sources)
+	for i := range t.inputs() {
+		s.Hide(i, s.feeds[i].spared)
+	}
 	return s
 }
 
@@ -71,6 +74,17 @@ func (s *pointStream) feed(t *scanTask, input int) *feed {
 	}
 	f := s.feeds[input]
 	f.task, f.sources, f.at, f.end = t, t.Feeds[input].Sources, 0, 0
+	f.spared = nil
+	if spared := t.Feeds[input].Spared.Derive(); spared.Has {
+		f.spared = &derive.Spared{Source: f, Point: spared.Point}
+	}
+	return f
+}
+
+func (f *feed) withSpared() derive.Source {
+	if f.spared != nil {
+		return f.spared
+	}
 	return f
 }
 
@@ -92,8 +106,9 @@ func (s *pointStream) release() {
 // feed is the derive.Source of one input. A failure ends it, and is left in its task.
 type feed struct {
 	task      *scanTask
-	sources   []uint32    // that it has not begun
-	part      sample.Part // of the source at hand
+	spared    *derive.Spared // nil unless the span has its series' spared value
+	sources   []uint32       // that it has not begun
+	part      sample.Part    // of the source at hand
 	at, end   int
 	t, looseT []int64
 	v, looseV []float64

@@ -22,7 +22,7 @@ type alternation struct {
 func (s *Stream) twoClocks() (early, late []int64) {
 	for i := range s.cursors {
 		switch c := &s.cursors[i]; {
-		case c.marked || !c.load():
+		case c.marked || c.spared != nil || !c.load():
 			return nil, nil
 		case !c.drives:
 		case early == nil || c.t[0] < early[0]:

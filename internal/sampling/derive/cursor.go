@@ -24,8 +24,9 @@ type cursor struct {
 	t      []int64   // the points of its latest block that it has not passed
 	v      []float64 //
 	passed Carry
-	drives bool // its points give the result theirs
-	marked bool // it may have end marks
+	drives bool    // its points give the result theirs
+	marked bool    // it may have end marks
+	spared *Spared // may be nil
 	column []float64
 }
 

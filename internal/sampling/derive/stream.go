@@ -60,10 +60,14 @@ func (s *Stream) Next() bool {
 		s.holder.end(&s.Held, s.last)
 		return len(s.Held.V) > 0
 	}
+	hidden := s.hiddenRows(rows)
 	values, truth := s.evaluate(rows)
 	if s.program.Holds {
 		leaveOutOthers(values, rows, driving)
 		s.holder.follow(&s.Held, rows, values, truth, s.until)
+	}
+	for _, row := range hidden {
+		values[row] = math.NaN()
 	}
 	s.keep(rows, values, truth)
 	return true

@@ -3,6 +3,7 @@ package home
 import (
 	"context"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +36,10 @@ func (r *replica) expiryDue() bool {
 
 func (r *replica) rulesDue(t *cluster.Topology) bool {
 	e, rules := &r.expirer, t.Retention
-	if len(rules) == 0 {
+	if r.sparer.dead.Load() != nil {
+		return true
+	}
+	if len(rules) == 0 && !r.state.HasSparedValues() { // which go when their device has no point left
 		return len(r.state.Rules()) > 0
 	}
 	every := time.Minute
@@ -44,11 +48,17 @@ func (r *replica) rulesDue(t *cluster.Topology) bool {
 			every = min(every, max(time.Duration(rule.KeepNanos/20), time.Second))
 		}
 	}
-	return e.logged == nil || !retention.SpellAlike(t, e.logged) || e.term != r.state.Stats().Term || r.svc.Runtime.Now()-e.at >= every
+	return e.logged == nil || !expireAlike(t, e.logged) || e.term != r.state.Stats().Term || r.svc.Runtime.Now()-e.at >= every
 }
 
-func (r *replica) expire(ctx context.Context) error {
-	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, stepTimeout)
+// expireAlike reports whether two topologies have the groups log the same entry, but for its times.
+func expireAlike(a, b *cluster.Topology) bool {
+	return retention.SpellAlike(a, b) && a.Has(cluster.Version7) == b.Has(cluster.Version7) &&
+		slices.Equal(a.Metadata.FieldsHeldForever(), b.Metadata.FieldsHeldForever())
+}
+
+func (r *replica) expire(unlimited context.Context) error {
+	ctx, cancel := r.svc.Runtime.WithTimeout(unlimited, stepTimeout)
 	defer cancel()
 	// The clocks are read while the rules are known to hold. A later time would expire points that an operator has
 	// since chosen to keep, and an earlier one would leave points that were due when a rule was set.
@@ -70,11 +80,27 @@ func (r *replica) expire(ctx context.Context) error {
 		at = r.expiryTime(now, logged)
 	}
 	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged), Noted: true}
+	if topology.Has(cluster.Version7) {
+		entry.Spares, entry.Forever = true, topology.Metadata.FieldsHeldForever()
+	}
+	dead := r.sparer.dead.Load()
+	if dead != nil {
+		entry.Dead, entry.Checked = dead.keys, dead.checked
+	}
+	// A cut-off that goes back erases the expired points, so the last of them must be in the log. A standby's come from its backups.
+	reopened, err := r.state.Reopened(entry.Rules)
+	if err != nil {
+		return err
+	}
+	if len(reopened) > 0 && topology.Standby == nil {
+		return r.logSpared(unlimited, reopened, func(*View, int64) bool { return true }) // it is still due
+	}
 	r.expirer.logged = nil // the entry may take effect although a step below fails
 	index, result, err := r.propose(ctx, &entry, nil)
 	if err != nil || result.Stale { // it is still due
 		return err
 	}
+	r.sparer.dead.CompareAndSwap(dead, nil)
 	if len(r.svc.Host.Status(r.group).Voters) == 1 {
 		reached, _ := logTime(entry.Rules)
 		if err := r.svc.Uptimes.note(r.group, at, reached); err != nil {

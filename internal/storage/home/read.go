@@ -40,7 +40,9 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	if err != nil {
 		return nil, err
 	}
-	s.upkeep.NoteRead()
+	if !sel.Expired { // as upkeep itself reads those
+		s.upkeep.NoteRead()
+	}
 	if need := max(index+1, sel.Layout) - 1; r.state.Stats().Applied < need {
 		if err := offCore(ctx, func() error { return s.Host.WaitApplied(ctx, group, need) }); err != nil {
 			return nil, err
@@ -55,6 +57,15 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 		return s.haveNumbers(ctx, group, index, sel.Generation, names, offCore)
 	}
 	reading, unsealing, err := r.state.Read(index, &paced)
+	if err == nil && sel.Spared && sel.Strings != nil {
+		err = offCore(ctx, func() error {
+			spared, err := s.sparedStrings(ctx, group, index, sel)
+			reading.Strings = append(reading.Strings, spared...)
+			return err
+		})
+	} else if err == nil && sel.Spared && !sel.NamesOnly {
+		err = s.finishSpared(ctx, group, index, sel, reading.Views, offCore)
+	}
 	if err == nil && sel.Strings != nil {
 		return reading, s.finishStrings(ctx, reading, unsealing, &paced, offCore)
 	}

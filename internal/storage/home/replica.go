@@ -25,6 +25,7 @@ type replica struct {
 	keeper    keeper
 	leases    leases
 	expirer   expirer
+	sparer    sparer
 	sweeper   sweeper
 	auditor   auditor
 	splitter  chore
@@ -79,6 +80,7 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.copier.chore, "copy the state", r.copyDue, r.copyState)
 	r.start(ctx, &r.sweeper.chore, "forget series", r.sweepDue, r.sweep)
 	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)
+	r.start(ctx, &r.sparer.chore, "spare the last expired values", r.spareDue, r.spare)
 	r.start(ctx, &r.ager, "log the ages of erasures", r.agesDue, r.logAges)
 	r.start(ctx, &r.auditor.chore, "audit", r.auditDue, r.audit)
 	r.start(ctx, &r.splitter, "split", r.splitDue, r.split)

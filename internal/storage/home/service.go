@@ -147,6 +147,8 @@ func New(cfg Config) *Service {
 	leaders.SealMethod.Handle(cfg.Net, s.serveSeal)
 	leaders.HoldMethod.Handle(cfg.Net, s.serveHold)
 	leaders.RetentionMethod.Handle(cfg.Net, s.serveRetention)
+	leaders.BestowMethod.Handle(cfg.Net, s.serveBestow)
+	leaders.SparedMethod.Handle(cfg.Net, s.serveSpared)
 	leaders.DeleteMethod.Handle(cfg.Net, s.serveDelete)
 	StageMethod.Handle(cfg.Net, s.serveStage)
 	ReplaceMethod.Handle(cfg.Net, s.serveReplace)

@@ -40,17 +40,18 @@ func (s *Service) finishStrings(ctx context.Context, reading *Reading, runs *sta
 
 // Spell returns the string of each of some points that a series of text has at an index.
 func (s *Service) Spell(ctx context.Context, group cluster.GroupID, index uint64, id uint32, t []int64, codes []float64) (all []string, _ error) {
-	err := s.eachString(ctx, group, index, id, t, codes, func(_ []int64, some []string) error {
+	err := s.eachString(ctx, group, index, Selection{IDs: []uint32{id}}, t, codes, func(_ []int64, some []string) error {
 		all = append(all, some...)
 		return nil
 	})
 	return all, err
 }
 
-// eachString is spell.Each for those points.
-func (s *Service) eachString(ctx context.Context, group cluster.GroupID, index uint64, id uint32, t []int64, codes []float64, take func([]int64, []string) error) error {
+// eachString is spell.Each for points of the one series that is selected.
+func (s *Service) eachString(ctx context.Context, group cluster.GroupID, index uint64, sel Selection, t []int64, codes []float64, take func([]int64, []string) error) error {
 	return spell.Each(t, codes, func(first, last int64, long []float64) ([]string, error) {
-		reading, err := s.Read(ctx, group, index, &Selection{IDs: []uint32{id}, First: first, Last: last, Strings: &manifest.Wanted{Codes: long}})
+		sel.First, sel.Last, sel.Strings = first, last, &manifest.Wanted{Codes: long}
+		reading, err := s.Read(ctx, group, index, &sel)
 		if err != nil {
 			return nil, err
 		}

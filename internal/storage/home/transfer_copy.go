@@ -42,6 +42,9 @@ func (p *pageCopy) run(ctx context.Context) error {
 	if err := p.align(ctx, false); err != nil {
 		return err
 	}
+	if err := p.offer(ctx, p.page.Spared); err != nil {
+		return err
+	}
 	var runs []pageRun
 	for i := range p.page.Series {
 		one := &p.page.Series[i]
@@ -188,7 +191,14 @@ func (p *pageCopy) flush(ctx context.Context) error {
 		if o := receipt.Outcome; len(o.Conflicts)+len(o.NoRoom) > 0 {
 			return fmt.Errorf("of the points for group %d, %d found no room in its index, and %d conflict", p.group, len(o.NoRoom), len(o.Conflicts))
 		}
-		return p.checkExpired(ctx, part.Data, receipt.Outcome.TooOld)
+		if err := p.checkExpired(ctx, part.Data, receipt.Outcome.TooOld); err != nil {
+			return err
+		}
+		refused, err := lastRefused(part.Data, receipt.Outcome.TooOld)
+		if err != nil {
+			return err
+		}
+		return p.offer(ctx, refused)
 	})
 }
 

@@ -27,6 +27,9 @@ func (s *Service) serveChanges(ctx context.Context, req *regroup.ChangesRequest)
 	if page.Next = next; err == nil && len(leaving) > 0 {
 		err = r.describeChanges(ctx, leaving, req.Since, page)
 	}
+	if err == nil && len(leaving) > 0 {
+		page.Spared, err = r.sparedSince(ctx, leaving, req.Since, page.Index)
+	}
 	return page, err
 }
 

@@ -61,7 +61,7 @@ func (s *Service) tellTwinsApart(ctx context.Context, group cluster.GroupID, ind
 			return err
 		}
 		codes := view.V
-		err = s.eachString(ctx, group, index, view.ID, view.T, view.V, func(_ []int64, all []string) error {
+		err = s.eachString(ctx, group, index, Selection{IDs: []uint32{view.ID}}, view.T, view.V, func(_ []int64, all []string) error {
 			for k, one := range all {
 				if code, ok := sel.Twins[one]; ok {
 					codes[k] = code

@@ -86,6 +86,7 @@ type Changes struct {
 	// The first page has the erasures that the group has learned of since the last pass, and the retention.Times of its rules.
 	Barred  []state.Barred
 	Cutoffs []retention.Rule
+	Spared  []retention.Spared // of its series; it needs cluster.Version7
 }
 
 // Changed is a series, with all the points that it may have gained.

@@ -257,8 +257,8 @@ func (z ChangedRun) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint32(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletes)))
@@ -298,6 +298,14 @@ func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Cutoffs[za0005].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Cutoffs", za0005)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spared)))
+	for za0006 := range z.Spared {
+		o, err = z.Spared[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared", za0006)
 			return
 		}
 	}
@@ -434,6 +442,27 @@ func (z *Changes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+		if cap(z.Spared) >= int(zb0007) {
+			z.Spared = (z.Spared)[:zb0007]
+		} else {
+			z.Spared = make([]retention.Spared, zb0007)
+		}
+		for za0006 := range z.Spared {
+			bts, err = z.Spared[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -467,6 +496,10 @@ func (z *Changes) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0005 := range z.Cutoffs {
 		s += z.Cutoffs[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Spared {
+		s += z.Spared[za0006].Msgsize()
 	}
 	return
 }

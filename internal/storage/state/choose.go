@@ -62,6 +62,10 @@ func (rd *reading) choose() ([]*record, error) {
 	if err := rd.checkGeneration(); err != nil {
 		return nil, err
 	}
+	if rd.sel.Spared { // which brings the series whose points in the span have all expired
+		rd.choosingSpared = true
+		defer func() { rd.choosingSpared, rd.sure = false, nil }()
+	}
 	x, c := &rd.s.index, choice{reading: rd}
 	for _, family := range selector.Families(rd.sel.Selectors) {
 		if c.addMatches(family); rd.err != nil {
@@ -119,7 +123,7 @@ func (c *choice) addAnyKind(r *record) bool {
 	if c.elsewhere(r.device) {
 		return true
 	}
-	if unsealing := c.s.ShelvedSeal > c.index; unsealing || !c.mayHavePoints(r) {
+	if unsealing := c.s.ShelvedSeal > c.index; !c.hasLogged(r) && (unsealing || !c.mayHavePoints(r)) {
 		if unsealing || r.device.shelved.meets(c.first(r), c.sel.Last) {
 			if c.doubtful == nil {
 				c.doubtful = map[*record]struct{}{}

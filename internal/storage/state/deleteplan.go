@@ -10,7 +10,8 @@ import (
 func (s *State) Devices(target *Target, from series.Device, pause Pause) ([]series.Device, error) {
 	s.mu.RLock()
 	rd := s.newReading(s.Applied, &Selection{Selectors: target.Selectors, Exact: target.Exact, First: target.First, Last: target.Last, Pause: pause})
-	rd.sel.Generation = anyGeneration // devices count where they were, until their round is settled
+	rd.sel.Spared = true
+	rd.sel.Generation = AnyGeneration // devices count where they were, until their round is settled
 	records, err := rd.choose()
 	s.mu.RUnlock() // a record's name never changes
 	if err != nil {

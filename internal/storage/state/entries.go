@@ -134,6 +134,13 @@ type Retain struct {
 	Rules []Rule
 	// Noted has the group note if it may have opened such times. It needs cluster.Version6.
 	Noted bool
+	// Spares has the group spare each series' last expired point from here on. The entry then takes those from the devices that
+	// have no point left, but for the fields of Forever, which are sorted. These need cluster.Version7.
+	Spares  bool
+	Forever []string
+	// Dead are devices that have no point left as of index Checked, although it took a file to tell.
+	Dead    []string
+	Checked uint64
 }
 
 // Expire is the Retain of releases up to 0.2.0, after which a series went on refusing all that had ever expired.
@@ -347,6 +354,10 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Claim)
 	case kindRetract:
 		e = new(Retract)
+	case kindSpare:
+		e = new(Spare)
+	case kindBestow:
+		e = new(Bestow)
 	case kindEmptied:
 		e = new(Emptied)
 	case kindMirrorIDs:

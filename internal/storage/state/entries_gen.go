@@ -1737,8 +1737,8 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Retain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
 	for za0001 := range z.Rules {
 		o, err = z.Rules[za0001].MarshalMsg(o)
@@ -1748,6 +1748,16 @@ func (z *Retain) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Noted)
+	o = msgp.AppendBool(o, z.Spares)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Forever)))
+	for za0002 := range z.Forever {
+		o = msgp.AppendString(o, z.Forever[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Dead)))
+	for za0003 := range z.Dead {
+		o = msgp.AppendString(o, z.Dead[za0003])
+	}
+	o = msgp.AppendUint64(o, z.Checked)
 	return
 }
 
@@ -1789,6 +1799,64 @@ func (z *Retain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Spares, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spares")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forever")
+			return
+		}
+		if cap(z.Forever) >= int(zb0003) {
+			z.Forever = (z.Forever)[:zb0003]
+		} else {
+			z.Forever = make([]string, zb0003)
+		}
+		for za0002 := range z.Forever {
+			z.Forever[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Forever", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dead")
+			return
+		}
+		if cap(z.Dead) >= int(zb0004) {
+			z.Dead = (z.Dead)[:zb0004]
+		} else {
+			z.Dead = make([]string, zb0004)
+		}
+		for za0003 := range z.Dead {
+			z.Dead[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dead", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checked, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1807,7 +1875,15 @@ func (z *Retain) Msgsize() (s int) {
 	for za0001 := range z.Rules {
 		s += z.Rules[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Forever {
+		s += msgp.StringPrefixSize + len(z.Forever[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Dead {
+		s += msgp.StringPrefixSize + len(z.Dead[za0003])
+	}
+	s += msgp.Uint64Size
 	return
 }
 

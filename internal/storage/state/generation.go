@@ -11,8 +11,8 @@ import (
 // that of the generation which it has last settled, and of the round that it takes part in. Any later one has left its
 // devices alone, provided that its log has no gap: an override may have lost the entries that said otherwise.
 
-// anyGeneration is that of a read which takes the group's devices as it has last settled them.
-const anyGeneration = math.MaxUint64
+// AnyGeneration is that of a read which takes the group's devices as it has last settled them.
+const AnyGeneration = math.MaxUint64
 
 // MayHaveGap reports whether the group must settle before it can tell which devices it has now.
 func (c Counters) MayHaveGap() bool { return cluster.Leapt(c.InStep, c.Applied) }
@@ -44,7 +44,7 @@ func (s *State) enterGeneration(generation uint64) {
 // checkGeneration passes a read by IDs, as those were chosen by one that it has checked.
 func (rd *reading) checkGeneration() error {
 	s, asked := rd.s, rd.sel.Generation
-	if asked == anyGeneration || len(rd.sel.Selectors)+len(rd.sel.Exact) == 0 {
+	if asked == AnyGeneration || len(rd.sel.Selectors)+len(rd.sel.Exact) == 0 {
 		return nil
 	}
 	then := FormerHomes{Generation: s.Generation, Gap: s.MayHaveGap()}

@@ -215,6 +215,7 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.receipts.forget(max(s.Floor, s.ReceiptFloor))
 	s.forgetEras()
 	s.forgetRetypings()
+	s.forgetSparings()
 	s.forgetTransits()
 	m, seals := &s.manifest, s.pinnedSeals()
 	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed <= s.Floor && !slices.Contains(seals, a.Sealed) })

@@ -70,9 +70,9 @@ func (s *State) trim(inputs []table, some []manifest.MergeSeries) bool {
 			return false
 		}
 		places := of.Files
-		of.KeepFrom, of.Files = r.keepFrom, places[:0]
+		of.KeepFrom, of.Files = s.purgeFrom(r), places[:0]
 		for _, place := range places {
-			if run, _ := inputs[place].runOf(r.id); r.shows(run, r.keepFrom, math.MaxInt64, s.Applied) {
+			if run, _ := inputs[place].runOf(r.id); r.shows(run, of.KeepFrom, math.MaxInt64, s.Applied) {
 				of.Files, of.Hidden = append(of.Files, place), r.appendHoles(of.Hidden, run, s.Applied)
 			}
 		}

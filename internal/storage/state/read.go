@@ -49,6 +49,12 @@ type Selection struct {
 	HavePoints func([]series.Series) (map[series.Series]bool, error)
 	// Strings, if not nil, asks for Reading.Strings in place of views.
 	Strings *manifest.Wanted
+	// Spared also brings the series whose spared values may lie in the span, and asks for View.Expired. With a Clock that
+	// is not zero, the points that will have expired by that time count for those values too.
+	Spared bool
+	Clock  int64
+	// Expired reads from the earliest expired point that may be a series' spared value.
+	Expired bool
 	// Twins gives some long strings other codes than those that are stored. A series that has one comes with no Runs.
 	Twins map[string]float64
 }
@@ -85,6 +91,8 @@ type View struct {
 	UnchangedBefore int64
 	// With Selection.Since, this stands for T and V where they would all come after Runs, to save decoding them.
 	Outline head.Outline
+	// Expired is nil if the series surely has no spared value in the span. See Selection.Spared.
+	Expired *Expired
 }
 
 // Reading is the result of a Read.
@@ -165,6 +173,10 @@ func (rd *reading) views(old []View, records []*record) []View {
 	views := slices.Grow(old[:0], len(records))[:len(records)]
 	for i, r := range records {
 		views[i] = View{ID: r.id, Series: r.series(), Type: rd.s.typeAt(r, rd.index), First: rd.first(r), MayBeEmpty: rd.sel.NamesOnly && !rd.surelyHasPoints(r)}
+		if rd.sel.Spared {
+			views[i].Expired = rd.expiredOf(r)
+			views[i].MayBeEmpty = views[i].MayBeEmpty && views[i].Expired == nil
+		}
 	}
 	if !rd.sel.NamesOnly {
 		rd.fill(views, records)
@@ -187,6 +199,8 @@ type reading struct {
 	recalled   seekers
 	sure       map[*record]bool // series of which a manifest has shown a point in the span
 
+	choosingSpared bool
+
 	tried int   // series and devices, by selectors
 	err   error // why a pause ended the read
 }
@@ -200,7 +214,7 @@ func (rd *reading) tooMany(runs int) bool {
 	return true
 }
 
-func (rd *reading) first(r *record) int64 { return max(rd.sel.First, rd.cutoffs.of(r)) }
+func (rd *reading) first(r *record) int64 { return max(rd.sel.First, rd.earliest(r)) }
 
 // inHead reports whether the file's points were still unsealed, at the index or in the layout.
 func (rd *reading) inHead(f *file) bool {

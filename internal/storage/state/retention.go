@@ -72,7 +72,7 @@ func (s *State) applyRules(r *record) {
 
 func (e *Retain) apply(s *State, _ []byte) *Result {
 	old, closedTo := s.rules, s.latestCutoff
-	result := s.retain(e.Rules, true)
+	result := s.retain(e, true)
 	if e.Noted && (s.LastErasure == s.Applied || s.rules.mayReopen(old)) { // a series that has expired whole may be gone
 		if s.LastReopen != 0 {
 			closedTo = max(closedTo, s.ReopenedTo)
@@ -94,50 +94,78 @@ func (rs rules) mayReopen(old rules) bool {
 	return false
 }
 
-func (e *Expire) apply(s *State, _ []byte) *Result { return s.retain(e.Rules, false) }
+func (e *Expire) apply(s *State, _ []byte) *Result { return s.retain(&Retain{Rules: e.Rules}, false) }
 
 // retain moves each series' cut-off to its rule's. Where that is earlier, a tombstone keeps the expired points gone.
-func (s *State) retain(plain []Rule, mayRelax bool) *Result {
+func (s *State) retain(e *Retain, mayRelax bool) *Result {
 	if s.Halted { // the copies of its devices would not follow
 		return &Result{Stale: true}
 	}
+	if e.Spares && s.SparesSince == 0 {
+		s.beginSparing()
+	}
 	s.endEra()
 	old := s.rules
-	s.rules = parseRules(plain, old)
-	var (
-		common   = s.rules.common(old)
-		runs     []run
-		erasers  = map[int64]*eraser{}
-		expired  = map[*file]struct{}{} // with a run that has just expired whole
-		passed   = map[span]struct{}{}  // times that have just expired for a series with shelved points
-		earliest = int64(math.MaxInt64) // of all cut-offs
-	)
+	s.rules = parseRules(e.Rules, old)
+	common, erasers, freed := s.rules.common(old), map[int64]*eraser{}, s.newFreeing()
 	for r := range s.eachSeries {
 		r.rule = s.rules.placeOf(r, common)
 		switch from, open := s.rules.keepFrom(r.rule), s.rules.openFrom(r.rule); {
 		case from > r.keepFrom:
-			runs = r.appendRuns(runs[:0], r.keepFrom, from-1)
-			for _, run := range runs {
-				if run.Last < from && run.file.live() {
-					expired[run.file] = struct{}{}
-				}
-			}
-			if r.device.shelved.meets(r.keepFrom, from-1) {
-				passed[span{r.keepFrom, from - 1}] = struct{}{}
+			if s.SparesSince == 0 {
+				freed.add(r, r.keepFrom, from)
 			}
 			r.keepFrom, s.LastExpiry = from, s.Applied
 		case open < r.keepFrom && mayRelax:
 			if erasers[r.keepFrom] == nil {
 				erasers[r.keepFrom] = s.newEraser(math.MinInt64, r.keepFrom-1)
+				erasers[r.keepFrom].spares = true
 			}
 			erasers[r.keepFrom].erase(r)
 			r.keepFrom = open
+			s.reopen(r)
 		}
-		earliest = min(earliest, r.keepFrom)
 	}
 	s.findLatestCutoff()
+	if e.Spares {
+		s.dropOrphans(e, freed)
+	}
+	freed.finish()
+	return &Result{}
+}
+
+// freeing retires the slices that an entry leaves with no point that is needed.
+type freeing struct {
+	s      *State
+	runs   []run
+	files  map[*file]struct{} // with a run that may now be purged whole
+	passed map[span]struct{}  // times that may now be purged, of a series with shelved points
+}
+
+func (s *State) newFreeing() *freeing {
+	return &freeing{s: s, files: map[*file]struct{}{}, passed: map[span]struct{}{}}
+}
+
+// add is told that a series' points in [from, before) may now be purged.
+func (fr *freeing) add(r *record, from, before int64) {
+	if from >= before {
+		return
+	}
+	fr.runs = r.appendRuns(fr.runs[:0], from, before-1)
+	for _, run := range fr.runs {
+		if run.Last < before && run.file.live() {
+			fr.files[run.file] = struct{}{}
+		}
+	}
+	if r.device.shelved.meets(from, before-1) {
+		fr.passed[span{from, before - 1}] = struct{}{}
+	}
+}
+
+func (fr *freeing) finish() {
+	s := fr.s
 	for _, f := range s.manifest.files {
-		if _, ok := expired[f]; !ok {
+		if _, ok := fr.files[f]; !ok {
 			continue
 		}
 		s.progress.Add(1)
@@ -146,11 +174,17 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 		}
 		s.manifest.unsettle(f.window)
 	}
-	s.expireShelved(slices.SortedFunc(maps.Keys(passed), compareSpans), earliest)
-	return &Result{}
+	if len(fr.passed) == 0 {
+		return
+	}
+	earliest := int64(math.MaxInt64)
+	for r := range s.eachSeries {
+		earliest = min(earliest, s.purgeFrom(r))
+	}
+	s.expireShelved(slices.SortedFunc(maps.Keys(fr.passed), compareSpans), earliest)
 }
 
-// expireShelved retires the shelved slices that end before every cut-off. The leader looks at the others in which a
+// expireShelved retires the shelved slices that end before any series needs its points. The leader looks at the others in which a
 // run may have expired.
 func (s *State) expireShelved(passed []span, earliest int64) {
 	m := &s.manifest

@@ -33,7 +33,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
 		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
 		DeleteIDs: s.deleteIDs.stored(), Restoring: s.restoring, Splits: s.splits, Origin: s.origin,
-		SpentIDs: s.deleteIDs.spent, Retypings: s.retypings.stored(),
+		SpentIDs: s.deleteIDs.spent, Retypings: s.retypings.stored(), Sparings: s.sparings.stored(),
 	}
 	for _, f := range s.manifest.files {
 		switch {
@@ -174,6 +174,9 @@ func (s *State) decode(data []byte) error {
 	}
 	if !s.restoreTombstones(header.Tombstones) {
 		return errors.New("a tombstone is malformed")
+	}
+	if !s.restoreSparings(header.Sparings) {
+		return errors.New("a spared value has an unknown series")
 	}
 	for _, d := range header.Deletions {
 		s.deletions.add(&d)

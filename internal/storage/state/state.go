@@ -41,6 +41,7 @@ type State struct {
 	eras         []era     // oldest first
 	entombed     []*record // the series that have tombstones
 	retypings    retypings
+	sparings     sparings
 	strings      unsealedStrings
 	bars         barRecord
 	barsLostAt   uint64 // if not zero, the index of a checkpoint that lacked them
@@ -99,7 +100,7 @@ func (s *State) reset() {
 	s.jobs, s.lasting, s.pins, s.receipts, s.rules = nil, nil, nil, receipts{}, nil
 	s.eras, s.entombed, s.bars, s.deletions = nil, nil, nil, deletions{}
 	s.deleteIDs, s.restoring, s.registry = deleteIDs{}, nil, tables{}
-	s.splits, s.origin, s.retypings = nil, nil, nil
+	s.splits, s.origin, s.retypings, s.sparings = nil, nil, nil, sparings{}
 	s.transfers, s.strings, s.bequest = transfers{}, unsealedStrings{}, bequest{}
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)

@@ -4,10 +4,11 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/model/retention"
 )
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals Tallied packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring Origin Retyping
+//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals Tallied packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring Origin Retyping Sparing
 //msgp:vartuple storedShelved storedOther storedSpan storedManifest listedSlice
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
@@ -61,6 +62,7 @@ type Counters struct {
 	MirroredTurn uint64 `msg:",omitempty"` // puts the MirrorIDs of different backups in order
 	LastReopen   uint64 `msg:",omitempty"` // the last Retain that noted that expired times may be open again
 	ReopenedTo   int64  `msg:",omitempty"` // all such times are before this
+	SparesSince  uint64 `msg:",omitempty"` // the first Retain that Spares
 }
 
 // Adoption is how far the latest restore has come.
@@ -193,10 +195,19 @@ type storedState struct {
 	Twins         []storedTwin      `msg:",omitempty"`
 	BuriedStrings []string          `msg:",omitempty"`
 	Bars          []Barred          `msg:",omitempty"`
+	Sparings      []Sparing         `msg:",omitempty"` // by series, and then by index
 
 	Others  []storedOther   `msg:",omitempty"`
 	Shelved []storedShelved `msg:",omitempty"`
 	Spans   []storedSpan    `msg:",omitempty"`
+}
+
+// Sparing is a series' logged value, and the time before which its points may be purged, from the entry at Index on.
+type Sparing struct {
+	Series    uint32
+	Index     uint64
+	PurgeFrom int64
+	Value     retention.Value
 }
 
 // Retyping says that a series had the series.Type From before the entry at Index.

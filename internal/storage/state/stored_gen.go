@@ -369,8 +369,8 @@ func (z *Buried) Msgsize() (s int) {
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(41)
-	var zb0001Mask uint64 /* 41 bits */
+	zb0001Len := uint32(42)
+	var zb0001Mask uint64 /* 42 bits */
 	_ = zb0001Mask
 	if z.Round == 0 {
 		zb0001Len--
@@ -447,6 +447,10 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.ReopenedTo == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
+	}
+	if z.SparesSince == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -617,6 +621,11 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "ReopenedTo"
 			o = append(o, 0xaa, 0x52, 0x65, 0x6f, 0x70, 0x65, 0x6e, 0x65, 0x64, 0x54, 0x6f)
 			o = msgp.AppendInt64(o, z.ReopenedTo)
+		}
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+			// string "SparesSince"
+			o = append(o, 0xab, 0x53, 0x70, 0x61, 0x72, 0x65, 0x73, 0x53, 0x69, 0x6e, 0x63, 0x65)
+			o = msgp.AppendUint64(o, z.SparesSince)
 		}
 	}
 	return
@@ -920,6 +929,12 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "ReopenedTo")
 				return
 			}
+		case "SparesSince":
+			z.SparesSince, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SparesSince")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -934,7 +949,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Int64Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Int64Size + 12 + msgp.Uint64Size
 	return
 }
 
@@ -1820,6 +1835,81 @@ func (z *Retyping) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Retyping) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Sparing) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint32(o, z.Series)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendInt64(o, z.PurgeFrom)
+	o, err = z.Value.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sparing) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Series, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PurgeFrom, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PurgeFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Value.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sparing) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + z.Value.Msgsize()
 	return
 }
 
@@ -2996,8 +3086,8 @@ func (z storedSpan) Msgsize() (s int) {
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(29)
-	var zb0001Mask uint32 /* 29 bits */
+	zb0001Len := uint32(30)
+	var zb0001Mask uint32 /* 30 bits */
 	_ = zb0001Mask
 	if z.Registry == nil {
 		zb0001Len--
@@ -3031,17 +3121,21 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.Others == nil {
+	if z.Sparings == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Shelved == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Spans == nil {
+	if z.Shelved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
+	}
+	if z.Spans == nil {
+		zb0001Len--
+		zb0001Mask |= 0x20000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3328,39 +3422,51 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
-			// string "Others"
-			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
-			for za0025 := range z.Others {
-				o, err = z.Others[za0025].MarshalMsg(o)
+			// string "Sparings"
+			o = append(o, 0xa8, 0x53, 0x70, 0x61, 0x72, 0x69, 0x6e, 0x67, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Sparings)))
+			for za0025 := range z.Sparings {
+				o, err = z.Sparings[za0025].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0025)
+					err = msgp.WrapError(err, "Sparings", za0025)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
-			// string "Shelved"
-			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
-			for za0026 := range z.Shelved {
-				o, err = z.Shelved[za0026].MarshalMsg(o)
+			// string "Others"
+			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
+			for za0026 := range z.Others {
+				o, err = z.Others[za0026].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Shelved", za0026)
+					err = msgp.WrapError(err, "Others", za0026)
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Shelved"
+			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
+			for za0027 := range z.Shelved {
+				o, err = z.Shelved[za0027].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Shelved", za0027)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Spans"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
-			for za0027 := range z.Spans {
+			for za0028 := range z.Spans {
 				// array header, size 3
 				o = append(o, 0x93)
-				o = msgp.AppendUint32(o, z.Spans[za0027].Series)
-				o = msgp.AppendInt64(o, z.Spans[za0027].First)
-				o = msgp.AppendInt64(o, z.Spans[za0027].Last)
+				o = msgp.AppendUint32(o, z.Spans[za0028].Series)
+				o = msgp.AppendInt64(o, z.Spans[za0028].First)
+				o = msgp.AppendInt64(o, z.Spans[za0028].Last)
 			}
 		}
 	}
@@ -4054,89 +4160,108 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Others":
+		case "Sparings":
 			var zb0031 uint32
 			zb0031, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sparings")
+				return
+			}
+			if cap(z.Sparings) >= int(zb0031) {
+				z.Sparings = (z.Sparings)[:zb0031]
+			} else {
+				z.Sparings = make([]Sparing, zb0031)
+			}
+			for za0025 := range z.Sparings {
+				bts, err = z.Sparings[za0025].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sparings", za0025)
+					return
+				}
+			}
+		case "Others":
+			var zb0032 uint32
+			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Others")
 				return
 			}
-			if cap(z.Others) >= int(zb0031) {
-				z.Others = (z.Others)[:zb0031]
+			if cap(z.Others) >= int(zb0032) {
+				z.Others = (z.Others)[:zb0032]
 			} else {
-				z.Others = make([]storedOther, zb0031)
+				z.Others = make([]storedOther, zb0032)
 			}
-			for za0025 := range z.Others {
-				bts, err = z.Others[za0025].UnmarshalMsg(bts)
+			for za0026 := range z.Others {
+				bts, err = z.Others[za0026].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Others", za0025)
+					err = msgp.WrapError(err, "Others", za0026)
 					return
 				}
 			}
 		case "Shelved":
-			var zb0032 uint32
-			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0033 uint32
+			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Shelved")
 				return
 			}
-			if cap(z.Shelved) >= int(zb0032) {
-				z.Shelved = (z.Shelved)[:zb0032]
+			if cap(z.Shelved) >= int(zb0033) {
+				z.Shelved = (z.Shelved)[:zb0033]
 			} else {
-				z.Shelved = make([]storedShelved, zb0032)
+				z.Shelved = make([]storedShelved, zb0033)
 			}
-			for za0026 := range z.Shelved {
-				bts, err = z.Shelved[za0026].UnmarshalMsg(bts)
+			for za0027 := range z.Shelved {
+				bts, err = z.Shelved[za0027].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Shelved", za0026)
+					err = msgp.WrapError(err, "Shelved", za0027)
 					return
 				}
 			}
 		case "Spans":
-			var zb0033 uint32
-			zb0033, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0034 uint32
+			zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Spans")
 				return
 			}
-			if cap(z.Spans) >= int(zb0033) {
-				z.Spans = (z.Spans)[:zb0033]
+			if cap(z.Spans) >= int(zb0034) {
+				z.Spans = (z.Spans)[:zb0034]
 			} else {
-				z.Spans = make([]storedSpan, zb0033)
+				z.Spans = make([]storedSpan, zb0034)
 			}
-			for za0027 := range z.Spans {
-				var zb0034 uint32
-				zb0034, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0028 := range z.Spans {
+				var zb0035 uint32
+				zb0035, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Spans", za0027)
+					err = msgp.WrapError(err, "Spans", za0028)
 					return
 				}
-				for zb0034 > 0 {
-					z.Spans[za0027].Series, bts, err = msgp.ReadUint32Bytes(bts)
+				for zb0035 > 0 {
+					z.Spans[za0028].Series, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0027, "Series")
+						err = msgp.WrapError(err, "Spans", za0028, "Series")
 						return
 					}
-					if zb0034--; zb0034 == 0 {
+					if zb0035--; zb0035 == 0 {
 						break
 					}
-					z.Spans[za0027].First, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Spans[za0028].First, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0027, "First")
+						err = msgp.WrapError(err, "Spans", za0028, "First")
 						return
 					}
-					if zb0034--; zb0034 == 0 {
+					if zb0035--; zb0035 == 0 {
 						break
 					}
-					z.Spans[za0027].Last, bts, err = msgp.ReadInt64Bytes(bts)
+					z.Spans[za0028].Last, bts, err = msgp.ReadInt64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Spans", za0027, "Last")
+						err = msgp.WrapError(err, "Spans", za0028, "Last")
 						return
 					}
-					if zb0034--; zb0034 == 0 {
+					if zb0035--; zb0035 == 0 {
 						break
 					}
-					for ; zb0034 > 0; zb0034-- {
+					for ; zb0035 > 0; zb0035-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -4253,13 +4378,17 @@ func (z *storedState) Msgsize() (s int) {
 	for za0024 := range z.Bars {
 		s += z.Bars[za0024].Msgsize()
 	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0025 := range z.Sparings {
+		s += z.Sparings[za0025].Msgsize()
+	}
 	s += 7 + msgp.ArrayHeaderSize
-	for za0025 := range z.Others {
-		s += z.Others[za0025].Msgsize()
+	for za0026 := range z.Others {
+		s += z.Others[za0026].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0026 := range z.Shelved {
-		s += z.Shelved[za0026].Msgsize()
+	for za0027 := range z.Shelved {
+		s += z.Shelved[za0027].Msgsize()
 	}
 	s += 6 + msgp.ArrayHeaderSize + (len(z.Spans) * (19 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size))
 	return

@@ -109,6 +109,7 @@ func (r *record) buried(first, last int64, index uint64) (points []head.Point) {
 type eraser struct {
 	s           *State
 	first, last int64
+	spares      bool // it leaves the series' logged values
 	taken       *head.Selection
 	buried      Buried     // the last, whose times the next may share
 	previous    *head.Head // that lost points
@@ -141,7 +142,8 @@ func (e *eraser) erase(r *record) []int64 {
 	if t.hiddenFile == nil {
 		t.hiddenFile = s.suspect(r, t.First, t.Last, func(f *file) bool { return f.live() && t.mayHide(f) })
 	}
-	if t.hiddenFile == nil && t.Unsealed == nil {
+	tookSpared := !e.spares && s.eraseSpared(r, t.First, t.Last) // a transfer learns of that from the tombstone
+	if t.hiddenFile == nil && t.Unsealed == nil && !tookSpared {
 		return nil
 	}
 	if len(r.tombstones) == 0 {

@@ -207,7 +207,7 @@ func (s *State) eraseStrangers(homes cluster.Homes) bool {
 		if r.device != last {
 			last, stranger = r.device, homes.Of(r.device.key) != s.group
 		}
-		if !stranger || r.leaving() && !s.mayShowShelved(r, everyFile) {
+		if !stranger || r.leaving() && !s.mayShowShelved(r, everyFile) && !s.maySpare(r) {
 			continue
 		}
 		if eraser == nil {
@@ -259,6 +259,7 @@ func (s *State) bareChild(group cluster.GroupID, index uint64) *State {
 	child.Applied, child.Floor, child.Present, child.NestedTables = index, index, s.Present, s.NestedTables
 	child.LastBar, child.LostDeletes, child.RoundsEnded = s.LastBar, s.LostDeletes, s.RoundsEnded
 	child.Generation, child.InStep, child.transfers.placed = s.Generation, index, s.transfers.placed
+	child.SparesSince = s.SparesSince
 	child.SharesBars = s.SharesBars // its devices will bring their erasures
 	child.restoring = slices.Clone(s.restoring)
 	child.restoreRules(s.rules.plain(), nil)

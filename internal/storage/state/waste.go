@@ -26,10 +26,11 @@ func (s *State) wasteOf(in table) (w Waste) {
 	}
 	for id, run := range in.eachRun {
 		r := s.index.byID(id)
-		if run.Last < r.keepFrom {
+		purgeFrom := s.purgeFrom(r)
+		if run.Last < purgeFrom {
 			w.Expired += int64(run.Count)
 		}
-		if !r.shows(run, r.keepFrom, math.MaxInt64, s.Applied) {
+		if !r.shows(run, purgeFrom, math.MaxInt64, s.Applied) {
 			w.DeadSeries++
 		}
 		for i := range r.tombstones {

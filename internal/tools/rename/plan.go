@@ -8,7 +8,6 @@ package rename
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -82,16 +81,13 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (moves []*Mov
 }
 
 func (c *Change) apply(from client.Series) (client.Series, error) {
-	to := client.Series{Name: cmp.Or(c.Name, from.Name), Labels: map[string]string{}, Type: from.Type}
-	maps.Copy(to.Labels, from.Labels)
-	maps.Copy(to.Labels, c.Labels)
-	maps.DeleteFunc(to.Labels, func(_, value string) bool { return value == "" })
-	var raw []series.RawLabel
-	for name, value := range to.Labels {
-		raw = append(raw, series.RawLabel{Name: []byte(name), Value: []byte(value)})
-	}
-	_, err := series.AppendDevice(nil, raw)
-	return to, errors.Join(err, series.CheckName([]byte(to.Name)))
+	to, err := series.Renaming{Name: c.Name, Labels: c.Labels}.Apply(keyOf(from))
+	return client.Series{Name: series.Field(to.Name), Labels: maps.Collect(series.Labels(to.Device)), Type: from.Type}, err
+}
+
+// moveSpared moves the values that outlast their expired points, of some devices or else of all. It needs the baton.
+func (c *Change) moveSpared(ctx context.Context, cluster *client.Client, devices []map[string]string) (int, error) {
+	return cluster.MoveSpared(ctx, client.SparedMove{Selectors: c.Selectors, Devices: devices, Start: c.Start, End: c.End, Name: c.Name, Labels: c.Labels})
 }
 
 func keyOf(s client.Series) series.Series {

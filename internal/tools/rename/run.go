@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -24,12 +25,15 @@ const (
 // Job carries out a plan.
 type Job struct {
 	Cluster *client.Client
+	Change  *Change // that made the plan
 	// Progress, if set, is told how many points have moved.
 	Progress func(points int64)
 	// StepPoints lets tests take small steps.
 	StepPoints int64
 
 	Moved int64
+	// Spared counts the values that have moved although their points had expired.
+	Spared int
 }
 
 // errOvertaken ends a turn whose copy or erasure was refused, as others no longer wait for it.
@@ -48,7 +52,19 @@ func (j *Job) Run(ctx context.Context, moves []*Move) error {
 			return err
 		}
 	}
-	return nil
+	return j.Cluster.BetweenDeletes(ctx, func(ctx context.Context) error { return j.moveSpared(ctx, nil) })
+}
+
+// moveSpared takes the devices of some moves, or else all. A device keeps its spared values only while it has points, so that
+// must come between the copy of a step and its erasure.
+func (j *Job) moveSpared(ctx context.Context, step []*Move) error {
+	var devices []map[string]string
+	for _, m := range step {
+		devices = append(devices, m.From.Labels)
+	}
+	moved, err := j.Change.moveSpared(ctx, j.Cluster, slices.CompactFunc(devices, maps.Equal))
+	j.Spared += moved
+	return err
 }
 
 // turn takes steps until no point is under both names, and returns the moves that are left.
@@ -157,6 +173,9 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 	in.Close()
 	if _, failure := writer.Close(); err != nil || failure != nil {
 		return 0, tally{}, cmp.Or(err, explainRefusal(failure))
+	}
+	if err := j.moveSpared(ctx, step); err != nil {
+		return 0, tally{}, err
 	}
 	erase.Start, erase.End, erase.UnchangedSince = client.At(time.Unix(0, first)), client.At(time.Unix(0, last+1)), in.Snapshot
 	_, err = j.Cluster.Replace(ctx, erase)

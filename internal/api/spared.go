@@ -1,0 +1,64 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/leaders"
+)
+
+// moveSparedJSON is the body of a request that gives the values which retention has spared to other series.
+type moveSparedJSON struct {
+	Series  []string            `json:"series"`
+	Devices []map[string]string `json:"devices"`
+	Start   chart.Bound         `json:"start"`
+	End     chart.Bound         `json:"end"`
+	Name    string              `json:"name"`
+	Labels  map[string]string   `json:"labels"`
+}
+
+func (in *moveSparedJSON) parse(now time.Time) (*leaders.SparedRequest, error) {
+	times, err := chart.ParseRange(in.Start, in.End, now)
+	if err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "%v", err)
+	}
+	if len(in.Series) == 0 {
+		return nil, badField("series", "give at least one selector")
+	}
+	if err := new(selector.Budget).AddSelectors(in.Series...); err != nil {
+		return nil, badField("series", "%v", err)
+	}
+	pick := &leaders.SparedRequest{Selectors: in.Series, First: times.Start, Last: times.Last()}
+	for _, labels := range in.Devices {
+		pick.Devices = append(pick.Devices, series.NewDevice(labels))
+	}
+	slices.Sort(pick.Devices)
+	return pick, nil
+}
+
+func (s *server) moveSpared(w *response, r *http.Request) error {
+	var body moveSparedJSON
+	pick, _, err := readQuery(s, w, r, &body, body.parse)
+	if err != nil {
+		return err
+	}
+	baton, err := positiveParam(r.URL.Query(), "baton")
+	switch {
+	case err != nil:
+		return err
+	case baton == 0:
+		return badField("baton", "it is required")
+	case s.Batons == nil:
+		return errNotJoined
+	}
+	moved, err := s.Batons.MoveSpared(r.Context(), baton, *pick, series.Renaming{Name: body.Name, Labels: body.Labels})
+	if err == nil {
+		w.json(http.StatusOK, map[string]int{"values": moved})
+	}
+	return err
+}

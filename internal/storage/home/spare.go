@@ -1,0 +1,174 @@
+package home
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/leaders"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// seriesPerSpare keeps an entry small, though each series may bring 4 KiB of text.
+const seriesPerSpare = 1024
+
+// sparer logs the last expired points, after which their slices can go. It also finds the dead among the devices in doubt.
+type sparer struct {
+	chore
+	seen    [3]uint64 // changesToSpare at the last pass
+	forever []string  // the fields that held so then
+	judged  uint64    // the index at which the devices were last looked at
+	dead    atomic.Pointer[deadDevices]
+}
+
+// deadDevices wait for the next state.Retain.
+type deadDevices struct {
+	keys    []series.Device
+	checked uint64
+}
+
+func changesToSpare(c state.Counters) [3]uint64 {
+	return [3]uint64{c.LastExpiry, c.LastSeal, c.LastErasure}
+}
+
+func (r *replica) heldForever() []string {
+	return r.svc.Control.Topology().Metadata.FieldsHeldForever()
+}
+
+func (r *replica) spareDue() bool {
+	s, stats := &r.sparer, r.state.Stats()
+	return stats.SparesSince != 0 && s.dead.Load() == nil && (changesToSpare(stats) != s.seen || !slices.Equal(s.forever, r.heldForever()))
+}
+
+func (r *replica) spare(ctx context.Context) error {
+	s, seen, forever := &r.sparer, changesToSpare(r.state.Stats()), r.heldForever()
+	if !slices.Equal(forever, s.forever) {
+		s.judged = 0
+	}
+	ids, err := r.state.Unspared()
+	if err == nil {
+		err = cmp.Or(r.logSpared(ctx, ids, isWorthPurging), r.findDead(ctx))
+	}
+	if err == nil {
+		s.seen, s.forever = seen, forever
+	}
+	return err
+}
+
+func (r *replica) findDead(ctx context.Context) error {
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, 4*stepTimeout)
+	defer cancel()
+	dead := &deadDevices{checked: r.state.Stats().Applied}
+	doubtful, err := r.state.Doubtful(r.sparer.judged)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(doubtful, probesPerCall) {
+		found, err := r.svc.haveNumbers(ctx, r.group, dead.checked, state.AnyGeneration, slices.Concat(some...), onCore)
+		if err != nil {
+			return err
+		}
+		for _, names := range some {
+			if len(names) > 0 && !slices.ContainsFunc(names, func(name series.Series) bool { return found[name] }) {
+				dead.keys = append(dead.keys, names[0].Device)
+			}
+		}
+	}
+	if r.sparer.judged = dead.checked; len(dead.keys) > 0 {
+		r.sparer.dead.Store(dead)
+	}
+	return nil
+}
+
+// isWorthPurging reports whether a quarter of the time of one of a series' runs has expired, and is yet to be passed.
+// So a series is read a few times for each run, and not at each move of its cut-off.
+func isWorthPurging(expired *View, last int64) bool {
+	return slices.ContainsFunc(expired.Runs, func(run Run) bool {
+		return run.Last <= last || uint64(last-max(expired.First, run.First)) >= uint64(run.Last-run.First)/4
+	})
+}
+
+var errSpareOvertaken = cluster.Errorf(cluster.Overloaded, "some expired points changed while the last of them were being read")
+
+// logSpared goes on past the series whose slices cannot be read, so that the others' can go.
+func (r *replica) logSpared(ctx context.Context, ids []uint32, wanted narrower) (failure error) {
+	for some := range slices.Chunk(ids, seriesPerSpare) {
+		if _, err := r.svc.leader(r.group); err != nil {
+			return err
+		}
+		failure = cmp.Or(failure, r.logSomeSpared(ctx, some, wanted))
+	}
+	return failure
+}
+
+func (r *replica) logSomeSpared(ctx context.Context, ids []uint32, wanted narrower) error {
+	entry := &state.Spare{Checked: r.state.Stats().Applied}
+	sel := &Selection{IDs: ids, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true, Spared: true}
+	reading, _, err := r.state.Read(entry.Checked, sel)
+	if err != nil {
+		return err
+	}
+	views := slices.DeleteFunc(reading.Views, func(v View) bool { return !isUnread(v) })
+	cutoffs := make([]int64, len(views))
+	for i := range views {
+		cutoffs[i] = views[i].Expired.Last + 1
+	}
+	limited, cancel := r.svc.Runtime.WithTimeout(ctx, 4*stepTimeout)
+	defer cancel()
+	unread := r.svc.findSpared(limited, r.group, entry.Checked, views, wanted)
+	for i, v := range views {
+		if !isUnread(v) {
+			entry.Found = append(entry.Found, state.Found{Series: v.ID, Before: cutoffs[i], Value: v.Expired.Value})
+		}
+	}
+	if len(entry.Found) == 0 {
+		return unread
+	}
+	_, result, err := r.propose(ctx, entry, nil)
+	if err == nil && result.Stale {
+		err = errSpareOvertaken
+	}
+	return cmp.Or(unread, err)
+}
+
+// serveBestow returns once a cut covers the entry.
+func (s *Service) serveBestow(ctx context.Context, req *leaders.BestowRequest) (*rpc.Empty, error) {
+	r, err := s.leader(req.Group)
+	if err != nil {
+		return nil, err
+	}
+	entry, began := req.Entry, r.state.Stats().Applied
+	spans := make([]state.Replaced, len(entry.Values))
+	for i, v := range entry.Values {
+		spans[i].Series = v.Series
+	}
+	header := &WriteHeader{Group: req.Group, By: entry.By, Modulus: req.Modulus, Generation: req.Generation}
+	if entry.Checked, err = r.checkHome(ctx, header, partOfDevices(spans)); err != nil {
+		return nil, err
+	}
+	if err := r.bestow(ctx, &entry); err != nil {
+		return nil, err
+	}
+	return &rpc.Empty{}, r.makeFinal(ctx, began)
+}
+
+// bestow logs the part of an entry that changes anything.
+func (r *replica) bestow(ctx context.Context, entry *state.Bestow) error {
+	for some := range slices.Chunk(r.state.Unbestowed(entry), seriesPerSpare) {
+		part := *entry
+		part.Values = some
+		_, result, err := r.propose(ctx, &part, nil)
+		if err != nil {
+			return err
+		}
+		if result.Stale {
+			return cmp.Or[error](r.checkFence(entry.By), cluster.Errorf(cluster.Overloaded, "group %d changed while spared values were being stored", r.group))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package state
+
+import "github.com/shardline/shardline/internal/model/retention"
+
+//go:generate go tool msgp -file spare_entries.go -o spare_entries_gen.go -io=false -tests=false
+//msgp:vartuple Spare Found Bestow
+
+const (
+	kindSpare  byte = 75
+	kindBestow byte = 76
+)
+
+// Spare has the last expired points that the leader found at index Checked, and so lets their slices be purged.
+// It needs cluster.Version7, like Bestow.
+type Spare struct {
+	Checked uint64
+	Found   []Found
+}
+
+// Found is a series' last point before a time.
+type Found struct {
+	Series uint32
+	Before int64
+	Value  retention.Value
+}
+
+// Bestow brings spared values from elsewhere: another group, a backup or another name. A series keeps its own if that is later.
+type Bestow struct {
+	By      Writer
+	Checked uint64 // as in Replace
+	Awaited uint64 // as in Write
+	Values  []retention.Spared
+	// Mirror has each series take what the entry says, even if that is earlier or none. It then spares no point that has
+	// expired, or will have by the time Clock if that is not zero.
+	Mirror bool
+	Clock  int64
+}
+
+func (*Spare) kind() byte  { return kindSpare }
+func (*Bestow) kind() byte { return kindBestow }

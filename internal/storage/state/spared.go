@@ -1,0 +1,237 @@
+package state
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/retention"
+)
+
+// Retention spares each series' last expired point, whose value still holds. No entry can read a slice, so that point stays
+// where it is until the leader has logged it, and only then may it be purged:
+//
+//	          purged       |   expired, but stored    |      kept
+//	time  -----------v-----+--x-----x-----x-----x-----+--o-----o-----o--->
+//	          logged value purgeFrom                  keepFrom
+//
+// The spared value is the later of the logged one and the last x.
+
+const sparingBytes = 96 // of a Sparing, with its share of the map
+
+// sparings has the Sparing of each series that has had one, after any earlier ones that a readable index needs.
+type sparings struct {
+	byID   map[uint32][]Sparing
+	bytes  int64
+	values int // series that have a logged value now
+}
+
+func (all *sparings) at(id uint32, index uint64) Sparing {
+	for _, one := range slices.Backward(all.byID[id]) {
+		if one.Index <= index {
+			return one
+		}
+	}
+	return Sparing{Series: id, PurgeFrom: math.MinInt64}
+}
+
+func (all *sparings) now(id uint32) Sparing { return all.at(id, math.MaxUint64) }
+
+func (all *sparings) add(one Sparing) {
+	if all.byID == nil {
+		all.byID = map[uint32][]Sparing{}
+	}
+	if all.now(one.Series).Value.Has {
+		all.values--
+	}
+	if one.Value.Has {
+		all.values++
+	}
+	all.byID[one.Series] = append(all.byID[one.Series], one)
+	all.bytes += one.bytes()
+}
+
+func (one Sparing) bytes() int64 { return int64(sparingBytes + len(one.Value.Text)) }
+
+// everHas reports whether any readable index has a logged value of a series.
+func (all *sparings) everHas(id uint32) bool {
+	return slices.ContainsFunc(all.byID[id], func(one Sparing) bool { return one.Value.Has })
+}
+
+// remove is for a series that leaves the index, and so has no value.
+func (all *sparings) remove(id uint32) {
+	for _, one := range all.byID[id] {
+		all.bytes -= one.bytes()
+	}
+	delete(all.byID, id)
+}
+
+func (all *sparings) stored() (stored []Sparing) {
+	for _, id := range slices.Sorted(maps.Keys(all.byID)) {
+		stored = append(stored, all.byID[id]...)
+	}
+	return stored
+}
+
+// forgetSparings drops those that no readable index needs.
+func (s *State) forgetSparings() {
+	for id, history := range s.sparings.byID {
+		if len(history) == 1 {
+			continue
+		}
+		var kept []Sparing
+		for i, one := range history {
+			if i == len(history)-1 || s.readable(one.Index, history[i+1].Index) {
+				kept = append(kept, one)
+			} else {
+				s.sparings.bytes -= one.bytes()
+			}
+		}
+		s.sparings.byID[id] = kept
+	}
+}
+
+// restoreSparings reports whether the stored ones are sound.
+func (s *State) restoreSparings(stored []Sparing) bool {
+	for _, one := range stored {
+		if s.index.byID(one.Series) == nil {
+			return false
+		}
+		s.sparings.add(one)
+	}
+	return true
+}
+
+// HasSparedValues reports whether any series has a logged one.
+func (s *State) HasSparedValues() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.sparings.values > 0
+}
+
+func (s *State) setSparing(r *record, value retention.Value, purgeFrom int64) {
+	s.sparings.add(Sparing{Series: r.id, Index: s.Applied, PurgeFrom: purgeFrom, Value: value})
+}
+
+// purgeFrom returns the time before which nothing needs a series' points.
+func (s *State) purgeFrom(r *record) int64 {
+	if s.SparesSince == 0 || r.keepFrom == math.MinInt64 {
+		return r.keepFrom
+	}
+	return min(r.keepFrom, s.sparings.now(r.id).PurgeFrom)
+}
+
+// dueBefore returns a series' cut-off as its rule will have it by some time, or the earliest time for a clock of zero.
+func (s *State) dueBefore(r *record, clock int64) int64 {
+	if clock == 0 {
+		return math.MinInt64
+	}
+	return retention.CountBack(clock, retention.Policy(s.rules).Keep(r.series()))
+}
+
+// maySpare reports whether a series has a logged value, or may have an expired point that is yet to be logged.
+func (s *State) maySpare(r *record) bool {
+	return s.sparings.now(r.id).Value.Has || s.mayStoreExpired(r, s.purgeFrom(r))
+}
+
+// mayStoreExpired reports whether the head or a live slice may have an expired point of a series, from a time on.
+func (s *State) mayStoreExpired(r *record, first int64) bool {
+	if first >= r.keepFrom {
+		return false
+	}
+	last := r.keepFrom - 1
+	return r.head.Holds(first, last, 0, math.MaxUint64) || s.suspect(r, first, last, (*file).live) != nil ||
+		r.hasRun(first, last, func(run run) bool { return run.file.live() && r.shows(run, first, last, math.MaxUint64) })
+}
+
+// beginSparing passes over the points that have expired so far, since later ones of their series may have been purged.
+func (s *State) beginSparing() {
+	s.SparesSince = s.Applied
+	for r := range s.eachSeries {
+		if s.mayStoreExpired(r, math.MinInt64) {
+			s.setSparing(r, s.sparings.now(r.id).Value, r.keepFrom)
+		}
+	}
+}
+
+// reopen is for a series whose expired points have just been erased, as its cut-off has gone back.
+func (s *State) reopen(r *record) {
+	if one := s.sparings.now(r.id); one.PurgeFrom > r.keepFrom {
+		s.setSparing(r, one.Value, r.keepFrom)
+	}
+}
+
+// eraseSpared reports whether a span had the series' logged value.
+func (s *State) eraseSpared(r *record, first, last int64) bool {
+	one := s.sparings.now(r.id)
+	if !one.Value.Within(first, last) {
+		return false
+	}
+	s.setSparing(r, retention.Value{}, one.PurgeFrom)
+	return true
+}
+
+func (e *Spare) apply(s *State, _ []byte) *Result {
+	if e.Checked < s.Floor { // the tombstones since may be gone
+		return &Result{Stale: true}
+	}
+	result, freed := &Result{}, s.newFreeing()
+	for _, found := range e.Found {
+		r := s.index.byID(found.Series)
+		if r == nil || !found.stillHolds(s, r, e.Checked) {
+			result.Stale = true
+			continue
+		}
+		freed.add(r, s.purgeFrom(r), found.Before)
+		s.setSparing(r, found.Value, found.Before)
+	}
+	freed.finish()
+	return result
+}
+
+func (f *Found) stillHolds(s *State, r *record, checked uint64) bool {
+	from := s.purgeFrom(r)
+	return from < f.Before && f.Before <= r.keepFrom && s.sparings.now(r.id).Index <= checked &&
+		!slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Index > checked && t.First < f.Before }) &&
+		(s.LastAdded <= checked || !s.overlapsAdded(r, from, f.Before-1, checked))
+}
+
+func (e *Bestow) apply(s *State, _ []byte) *Result {
+	if s.fencedOff(e.By) || s.regroupedSince(e.Checked) || s.Bars(e.Awaited) {
+		return &Result{Stale: true}
+	}
+	freed := s.newFreeing()
+	for _, given := range e.Values {
+		if !e.changes(s, given) {
+			continue
+		}
+		r := s.define(given.Series)
+		purgeFrom := s.sparings.now(r.id).PurgeFrom
+		if e.Mirror {
+			freed.add(r, s.purgeFrom(r), r.keepFrom)
+			purgeFrom = max(r.keepFrom, s.dueBefore(r, e.Clock))
+		}
+		s.setSparing(r, given.Value, purgeFrom)
+	}
+	freed.finish()
+	return &Result{}
+}
+
+func (e *Bestow) changes(s *State, given retention.Spared) bool {
+	r := s.index.find(given.Series)
+	if r == nil {
+		return given.Value.Has
+	}
+	own := s.sparings.now(r.id).Value
+	if e.Mirror {
+		return e.Clock != 0 || given.Value != own || !sameBits(given.Value.V, own.V) || s.mayStoreExpired(r, s.purgeFrom(r))
+	}
+	return given.Value.Outlasts(own)
+}
+
+// Unbestowed returns those of the entry's values that would change their series.
+func (s *State) Unbestowed(e *Bestow) []retention.Spared {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(e.Values), func(given retention.Spared) bool { return !e.changes(s, given) })
+}

@@ -1,0 +1,85 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// A device lives while it has a point that has not expired. A stale marker is none. An entry can tell as a rule that one is
+// dead. Where a shelved slice or a run with holes leaves doubt, it takes the leader's word.
+
+// dropOrphans takes the spared values from the dead devices, but for those that hold for ever.
+func (s *State) dropOrphans(e *Retain, freed *freeing) {
+	if s.following() { // its backups say what it spares
+		return
+	}
+	dead := map[*device]bool{}
+	unchecked := func(f *file) bool { return f.Added > e.Checked }
+	for _, key := range e.Dead {
+		if d := s.index.devices[key]; d != nil && !s.regroupedSince(e.Checked) {
+			dead[d] = !s.mayLive(d, unchecked)
+		}
+	}
+	for r := range s.eachSeries {
+		if !dead[r.device] && !r.leaving() || !s.maySpare(r) {
+			continue
+		}
+		if _, known := dead[r.device]; !known {
+			dead[r.device] = !s.mayLive(r.device, everyFile)
+		}
+		if _, lasts := slices.BinarySearch(e.Forever, series.Field(r.name)); dead[r.device] && !lasts {
+			freed.add(r, s.purgeFrom(r), r.keepFrom)
+			s.setSparing(r, retention.Value{}, max(r.keepFrom, s.sparings.now(r.id).PurgeFrom))
+		}
+	}
+}
+
+// mayLive reports whether the heads or some slices may have a point of a device, or it is a copy whose points may be on their way.
+func (s *State) mayLive(d *device, among func(*file) bool) bool {
+	if t := s.openTransit(); t != nil && t.Round.Before.Of(d.key) != s.group {
+		return true
+	}
+	return slices.ContainsFunc(d.series, func(r *record) bool {
+		return !series.IsStale(r.name) && (r.mayShow(among) || s.mayShowShelved(r, among))
+	})
+}
+
+func (r *record) surelyLives() bool {
+	return !series.IsStale(r.name) && (r.head.HasFrom(r.keepFrom) || r.hasRun(r.keepFrom, math.MaxInt64, func(run run) bool {
+		return run.file.live() && r.showsAnEnd(run, math.MaxUint64, nil)
+	}))
+}
+
+// Doubtful returns the series of each device that spares values, if it takes a file to tell whether that lives. It leaves out
+// those that can have lost no point since an index. A point that expires as its series' last gets a Spare.
+func (s *State) Doubtful(since uint64) (devices [][]series.Series, _ error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	changed := func(r *record) bool {
+		return s.sparings.now(r.id).Index > since || since < s.Floor && s.LastErasure > since ||
+			slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Index > since })
+	}
+	rd := s.newReading(s.Applied, new(Selection))
+	for _, r := range s.index.series {
+		if !rd.pause() {
+			return nil, rd.err
+		}
+		all := r.device.series
+		if len(all) == 0 || r != all[0] || slices.ContainsFunc(all, (*record).surelyLives) {
+			continue
+		}
+		if (since == 0 || slices.ContainsFunc(all, changed)) && slices.ContainsFunc(all, s.maySpare) && s.mayLive(r.device, everyFile) {
+			var names []series.Series
+			for _, one := range all {
+				if !series.IsStale(one.name) {
+					names = append(names, one.series())
+				}
+			}
+			devices = append(devices, names)
+		}
+	}
+	return devices, nil
+}
