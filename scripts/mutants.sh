@@ -54,10 +54,10 @@ done
 
 # choose NAME sets the file, the text to replace, its replacement, and the tests that must then fail.
 choose() {
-  local entry named at count
+  local entry at count
   for entry in "${declared_at[@]}"; do
-    read -r named at count <<<"$entry"
-    if [[ $named == "$1" ]]; then
+    if [[ $entry == "$1 "* ]]; then
+      read -r _ at count <<<"$entry"
       file=internal/${declared[at]} old=${declared[at + 1]} new=${declared[at + 2]}
       tests=("${declared[@]:at+3:count-3}")
       return
