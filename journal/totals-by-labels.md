@@ -14,10 +14,18 @@ The search went, with its second pass and its three wider queries: about 1,050 l
 |---|---|
 | A hash of the listed labels with each stretch | Not built. A label that one series lacks must not part it from another, which one hash cannot show. Nor can a hash name the labels in an error |
 | The labels with the sheets | Not built. A refusal would come only after all points were read, and twins that were not selected would stay unseen |
-| List the series first | Chosen. A listing is exact for its range, so no verdict depends on how points lie in slices. Nodes of 0.6.1 answer it too. It costs a round, and a second one for twins |
+| List the series first | Chosen. A listing is exact for its range, so no verdict depends on how points lie in slices. Nodes of 0.6.1 answer it too. It costs a round, and a second one for twins. At a snapshot from before a seal, a listing fetched the seal's points to count them: 2 MB in a test that allows 80 kB. It now counts by the runs' holes and masks |
 
 Formulas and held values are checked after their scan, as only that tells which series gave anything.
-Series are compared by the set of labels that they have, with one hash join for each two sets, so no step compares every two series. My first search for twins still did, where a request took 40,000 sensors of one site as they are. Each set of twins is now looked at once.
+Series are compared by the set of labels that they have, with one hash join for each two sets, so no step compares every two series. My first search for twins still did, where a group had 40,000 sensors of one site. Each set of twins is now looked at once.
+
+On three local nodes of a busy host, with ten points at random times from each of 40,000 turbines, in three runs each:
+
+| Integral | 0.6.1 | Now |
+|---|---|---|
+| Of the fleet | Refused after 770 to 900 ms | 730 to 790 ms |
+| Of the fleet, by hours | Refused after 3.4 to 4.8 s | 680 to 950 ms |
+| Of one turbine | 1 to 2 ms | 2 to 3 ms |
 
 ## What the rule leaves open
 
@@ -26,7 +34,7 @@ Series are compared by the set of labels that they have, with one hash join for 
 | Is `power` of another measurement or database a twin? | No | `FROM` is no condition, and a table of ten-minute means would refuse every total of the raw one |
 | Is a fleet with `WHERE mode = 'auto'` refused, though its series differ in `turbine`? | Yes | Each line crosses its twin's time, just as one turbine's does |
 | Does a hold limit `increase`? | No | It would drop what a meter counted during an outage |
-| Does an aggregate without `by` part twins? | Only by its selector | It shows each series under its full name, and merges nothing |
+| Does an aggregate without `by` part twins? | No | It shows each series under its full name, and merges nothing. I first refused a selector that left a twin out. But the Go client divides a large request by selectors, and a formula for some sensors of a site was refused too |
 | Is the sum of `non_negative_difference` checked? | No | Its subquery's groups say what one line is, which makes it the way to total a counter whose tag changes |
 
 ## Cutting lines

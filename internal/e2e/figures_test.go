@@ -133,6 +133,7 @@ func TestGroupsOfTheAPI(t *testing.T) {
 		lines = append(lines, fmt.Sprintf("m,id=quick v=10 %d", 60*minute))
 	}
 	s.writeSeconds("", lines...)
+	s.shardline("admin", "device-labels", "--add", "id")
 	for range 2 {
 		text := string(s.postInflux(s.URLs()[0]+"/api/v1/aggregate",
 			`{"series": ["v", {"name": "silent", "labels": {"id": "a"}}], "end": 3600000000001, "every": "20m", "by": [], "functions": ["time_weighted_mean"]}`))

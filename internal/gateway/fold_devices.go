@@ -23,16 +23,16 @@ type summand struct {
 	stored  []series.Series          // that give it its points: itself, or a formula's inputs
 	formula *scan.Item               // nil for a stored series
 	limited bool                     // by a hold
-	brings  func(series.Series) bool // the selectors that brought it; nil if it was asked for by name
+	brings  func(series.Series) bool // reports whether the request asks for another series as it does for those
 }
 
 // checkStored checks a total's stored series before any point is read, and returns them. Which hold a value is known only later.
 func (f *folding) checkStored(ctx context.Context) ([]summand, error) {
-	if !f.plan.Totals() || f.plan.Previous {
+	if !f.plan.Totals() || f.plan.Previous || f.ungrouped() && !f.plan.CutsLines() {
 		return nil, nil
 	}
 	listed, err := f.listSummands(ctx)
-	if err != nil {
+	if err != nil || f.ungrouped() {
 		return nil, err
 	}
 	return listed, f.checkDevices(ctx, listed)
@@ -40,24 +40,22 @@ func (f *folding) checkStored(ctx context.Context) ([]summand, error) {
 
 // checkScanned checks the other series of a total, beside those that were listed.
 func (f *folding) checkScanned(ctx context.Context, listed []summand) error {
-	if !f.plan.Totals() || f.scan == nil {
+	if !f.plan.Totals() || f.scan == nil || f.ungrouped() {
 		return nil
 	}
 	scope, all := f.q.scope, listed
-	selected, brings := scan.Matcher(scope.Selectors, nil), scan.Matcher(scope.Selectors, scope.Exact)
+	brings := scan.Matcher(scope.Selectors, scope.Exact)
 	bringsInput := map[*scan.Item]func(series.Series) bool{}
 	for i, l := range f.scan.lines {
 		if !f.scan.gave[i] || !l.IsDerived() && !f.plan.Previous {
 			continue
 		}
-		one := summand{Series: l.Series, stored: l.OwnInputs(), limited: f.scan.lineHold(l) > 0}
+		one := summand{Series: l.Series, stored: l.OwnInputs(), limited: f.scan.lineHold(l) > 0, brings: brings}
 		if l.IsDerived() {
 			if bringsInput[l.Item] == nil {
 				bringsInput[l.Item] = l.Item.DeviceMatcher()
 			}
 			one.formula, one.brings = l.Item, bringsInput[l.Item]
-		} else if selected(l.Series) {
-			one.brings = brings
 		}
 		all = append(all, one)
 	}
@@ -74,7 +72,6 @@ func (f *folding) listSummands(ctx context.Context) (all []summand, err error) {
 	if len(scope.Selectors) > 0 {
 		found, err = f.q.listNumbers(ctx, scope.Selectors, scope.Start)
 	}
-	selected := scan.Matcher(scope.Selectors, nil)
 	brings := scan.Matcher(scope.Selectors, scope.Exact)
 	f.plan.Holds = map[string]int64{}
 	for _, s := range wire.SortedSet(append(found, scope.Exact...)) {
@@ -85,11 +82,7 @@ func (f *folding) listSummands(ctx context.Context) (all []summand, err error) {
 		if hold > 0 {
 			f.plan.Holds[s.Name] = hold
 		}
-		one := summand{Series: s, stored: []series.Series{s}, limited: hold > 0}
-		if selected(s) {
-			one.brings = brings
-		}
-		all = append(all, one)
+		all = append(all, summand{Series: s, stored: []series.Series{s}, limited: hold > 0, brings: brings})
 	}
 	return all, err
 }
@@ -107,7 +100,7 @@ func (f *folding) checkDevices(ctx context.Context, all []summand) error {
 	var exposed []series.Series
 	for i, s := range all {
 		names[i] = s.Series
-		if f.mayCrossTwin(s) && labels.Name(s.Device) {
+		if !s.limited && labels.Name(s.Device) {
 			exposed = append(exposed, s.stored...)
 		}
 	}
@@ -138,7 +131,7 @@ func (f *folding) checkTwins(all []summand, twins *fold.Twins) error {
 	}
 	groupOf, together := f.plan.Grouper(), map[set]bool{}
 	for _, s := range all {
-		for i := 0; i < len(s.stored) && f.mayCrossTwin(s); i++ {
+		for i := 0; i < len(s.stored) && !s.limited; i++ {
 			of := set{s.formula, twins.KeyOf(s.stored[i])}
 			if together[of] {
 				continue
@@ -152,22 +145,13 @@ func (f *folding) checkTwins(all []summand, twins *fold.Twins) error {
 	return nil
 }
 
-// ungrouped reports whether the request asks about each series as it is, so that only a selector can part twins.
+// ungrouped reports whether the request asks about each series as it is, under its full name. That is no total.
 func (f *folding) ungrouped() bool { return f.plan.Apart && !f.plan.Each }
-
-func (f *folding) mayCrossTwin(s summand) bool {
-	return !s.limited && (s.brings != nil || !f.ungrouped())
-}
 
 // partedFrom returns a function that reports whether a condition or the grouping has parted a series from a stored twin.
 func (f *folding) partedFrom(s summand, groupOf func(series.Series) series.Series) func(series.Series) bool {
 	return func(twin series.Series) bool {
-		switch {
-		case s.brings == nil || !s.brings(twin):
-			return true
-		case f.ungrouped():
-			return false
-		case groupOf(series.Series{Name: s.Name, Device: twin.Device}) != groupOf(s.Series):
+		if !s.brings(twin) || groupOf(series.Series{Name: s.Name, Device: twin.Device}) != groupOf(s.Series) {
 			return true
 		}
 		// Two twins in one total have been refused, so this one gave nothing. Either no value of it holds, or a condition left it out.

@@ -189,7 +189,7 @@ func TestATotalIsRefusedIfOneDevicesSeriesAreMergedOrParted(t *testing.T) {
 		{devices: `{mode="auto"}`, refused: unlessHeld},
 		{devices: `{turbine="T1",mode="manual"}`, refused: unlessHeld},
 		{devices: `{}`, apart: true, each: true, refused: unlessHeld},
-		{devices: `{mode="auto"}`, apart: true, refused: unlessHeld},
+		{devices: `{mode="auto"}`, apart: true, refused: never},
 		{devices: `{}`, apart: true, refused: never},
 	}
 	specs := []fold.Spec{
@@ -254,19 +254,18 @@ func TestALargeFleetGetsItsTotalWhateverItsClocks(t *testing.T) {
 	})
 }
 
-// They are all twins, and to compare every two would take minutes.
-func TestManySensorsOfOneSiteEachGetTheirOwnIncrease(t *testing.T) {
-	const sensors = 40_000
+// A subquery that makes one series of them asks so. They are all twins, and to compare every two would take minutes.
+func TestManySensorsOfOneSiteAreNotPartedInOneGroup(t *testing.T) {
 	w := newWorld(1, 3, 4)
-	for i := range sensors {
-		s := w.add("energy", []int64{1, 2}, []float64{5, 7}, func(int) int { return -1 }, nil)
-		s.view.Series = withLabels("energy", "site", "north", "sensor", strconv.Itoa(i))
+	for i := range 40_000 {
+		s := w.add("power", []int64{1, 2}, []float64{5, 7}, func(int) int { return -1 }, nil)
+		s.view.Series = withLabels("power", "site", "north", "sensor", strconv.Itoa(i))
 	}
 	w.run(t, func() {
-		req := integralOf("energy")
-		req.Reducers, req.Apart = []fold.Reducer{{Op: fold.Increase}}, true
-		if rows, err := w.nodes[0].foldRows(req); err != nil || len(rows) != sensors || rows[0].Columns[0][0].V != 2 {
-			w.Failf("got %d rows, %v", len(rows), err)
+		req := integralOf("power")
+		req.Reducers = []fold.Reducer{{Op: fold.Cuts}}
+		if rows, err := w.nodes[0].foldRows(req); err != nil || len(rows) > 0 {
+			w.Failf("got %v, %v", rows, err)
 		}
 	})
 }

@@ -171,7 +171,7 @@ const unsealedPointBytes = 18
 
 // Count returns how many points each of some series has in [first, last], as Read would give them. ids must ascend.
 func (s *Service) Count(ctx context.Context, group cluster.GroupID, index uint64, ids []uint32, first, last int64) ([]int64, error) {
-	reading, err := s.Read(ctx, group, index, &Selection{IDs: ids, First: first, Last: last})
+	reading, err := s.Read(ctx, group, index, &Selection{IDs: ids, First: first, Last: last, KeepSealed: true, Masks: true})
 	if err != nil {
 		return nil, err
 	}
