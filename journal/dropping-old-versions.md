@@ -1,6 +1,6 @@
-# Upgrades roll only from cluster version 4
+# Upgrades roll only from cluster version 6
 
-This decision stands.
+This decision stands. It was first made for version 4, and [later for 6](#raising-it-to-version-6).
 
 ## The problem
 
