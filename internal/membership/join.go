@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -29,6 +30,8 @@ func (p *Process) find(ctx context.Context) (*membership, error) {
 			switch {
 			case errors.Is(g.err, errWrongDirectory):
 				refusal = g.err
+			case g.err != nil && strings.Contains(g.err.Error(), cluster.ReleasesApart):
+				failure = cluster.Errorf(cluster.BadRequest, "%v", g.err)
 			case g.err != nil && !cluster.Is(failure, cluster.BadRequest):
 				failure = g.err
 			}

@@ -23,6 +23,9 @@ const (
 // up to it for granted, and raises an older cluster to it at once.
 const OldestVersion = Version6
 
+// ReleasesApart ends a node's refusal of a connection from a release that it cannot run beside. Older releases give only these words.
+const ReleasesApart = "these releases cannot run in one cluster; see Upgrading in the operations guide"
+
 // LeastPeer returns the version that another process must know, to share a cluster at v with this build.
 func (v Version) LeastPeer() Version {
 	if v < OldestVersion { // no earlier release takes as much for granted, so such an upgrade does not roll

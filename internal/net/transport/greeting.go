@@ -38,7 +38,7 @@ const (
 	redialPause = 25 * time.Millisecond
 )
 
-var errVersion = errors.New("these releases cannot run in one cluster; see Upgrading in the operations guide")
+var errVersion = errors.New(cluster.ReleasesApart)
 
 // route stops a node from answering for the one that had its address before.
 type route struct {
