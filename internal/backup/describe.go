@@ -43,7 +43,7 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 	if err := s.Home.Leads(req.Group); err != nil { // only the leader is sure to catch up soon
 		return nil, err
 	}
-	stored, err := takeInventory(ctx, to, req)
+	stored, err := archive.TakeInventory(ctx, to, req.Ticket.ClusterID, req.Group, req.Upload, req.Base, req.Others)
 	if err != nil {
 		return nil, err
 	}
@@ -58,24 +58,6 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 		return nil, err
 	}
 	return &d.reply, d.putImage(ctx)
-}
-
-// takeInventory finds the backups itself for a node of release 0.5.0, whose lease keeps prunes away from them.
-func takeInventory(ctx context.Context, in store.Store, req *describeRequest) (*archive.Inventory, error) {
-	clusterID, base, others := req.Ticket.ClusterID, req.Base, req.Others
-	if !req.Catalogued {
-		c, err := archive.Open(ctx, in)
-		if err != nil {
-			return nil, err
-		}
-		if ids := c.IDsOf(clusterID); len(ids) > 0 {
-			base = ids[len(ids)-1]
-		}
-		if req.Recheck {
-			others = c.IDsOf(clusterID)
-		}
-	}
-	return archive.TakeInventory(ctx, in, clusterID, req.Group, req.Upload, base, others)
 }
 
 // describer makes the image of one group.

@@ -43,7 +43,7 @@ type describeRequest struct {
 	Recheck bool
 	Upload  archive.Upload // for new objects
 
-	Catalogued bool     // the next two are set, as they are not by release 0.5.0
+	Catalogued bool     // always set, for release 0.6.1
 	Base       string   // the backup whose objects may be shared
 	Others     []string // the backups that a recheck mends too
 	Generation uint64   // of the snapshot

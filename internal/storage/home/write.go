@@ -153,12 +153,6 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 }
 
 func (r *replica) lookups(part []byte) (*state.Lookups, error) {
-	if !r.state.LogsRows.Load() && r.svc.Control.Topology().Has(cluster.Version5) {
-		r.state.LogsRows.Store(true)
-	}
-	if !r.state.LogsEmptied.Load() && r.svc.Control.Topology().Has(cluster.Version6) {
-		r.state.LogsEmptied.Store(true)
-	}
 	return r.state.Lookups(part, r.svc.times.files)
 }
 

@@ -64,12 +64,12 @@ type Write struct {
 	By   Writer
 	// Awaited is one more than an index that was committed before the part's gateway gave up, if it has. Zero is unknown.
 	Awaited uint64
-	// Rows says that stretches follow in place of the part. It needs cluster.Version5.
+	// Rows says that stretches follow in place of the part.
 	Rows bool
 	// Strings are the long ones of a part that has been shortened.
 	Strings []string
 	// Typed says that the leader has logged any Emptied that was due at Checked. The entry is then stale if another may
-	// have become due. It needs cluster.Version6.
+	// have become due.
 	Typed bool
 }
 
@@ -106,7 +106,7 @@ type Bulk struct {
 	Sent    uint64 // as in Write
 	By      Writer
 	Awaited uint64 // as in Write
-	// Integers are the series whose points in Files were written as such, ascending. It needs cluster.Version5.
+	// Integers are the series whose points in Files were written as such, ascending.
 	Integers []uint32
 	Typed    bool // as in Write
 }
@@ -132,7 +132,7 @@ type Tidy struct {
 // a rule is relaxed their times can be written again.
 type Retain struct {
 	Rules []Rule
-	// Noted has the group note if it may have opened such times. It needs cluster.Version6.
+	// Noted has the group note if it may have opened such times.
 	Noted bool
 	// Spares has the group spare each series' last expired point from here on. The entry then takes those from the devices that
 	// have no point left, but for the fields of Forever, which are sorted. These need cluster.Version7.
@@ -193,7 +193,7 @@ type Compare struct{ Index, Hash uint64 }
 type Split struct {
 	Modulus int
 	Voters  []cluster.NodeID // the child's
-	Bare    bool             // it gets no devices; this needs cluster.Version5
+	Bare    bool             // it gets no devices
 
 	child []byte // its first state
 }
@@ -211,7 +211,7 @@ type Forget struct {
 	Checked uint64
 }
 
-// Shelve drops the runs of slices from memory, now that manifests have them. It needs cluster.Version5, like Vet and Copy.
+// Shelve drops the runs of slices from memory, now that manifests have them.
 type Shelve struct {
 	Job     uint64
 	Shelves []Shelf

@@ -54,7 +54,7 @@ func (r *fleetRun) apply(entry []byte) { r.s.Apply(r.s.Applied+1, 1, entry) }
 
 func (r *fleetRun) write(f *fleet.Fleet, rows bool) {
 	const start, devicesInPart = 1.8e18, 10
-	r.s.LogsRows.Store(rows)
+	r.s.withoutRows = !rows
 	var (
 		lines   fleet.LineWriter
 		parser  lineproto.Parser

@@ -79,7 +79,7 @@ type lookedUp struct {
 func (s *State) Lookups(part []byte, known *ProbedFiles) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	short := newShortener(len(part), s.LogsRows.Load())
+	short := newShortener(len(part), !s.withoutRows)
 	l, err := s.lateLookups(part, 0, known, short)
 	failed := short.failed || err != nil
 	if l.short, l.rows = short.finish(); failed {
@@ -103,7 +103,6 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, short
 	reader, at := batch.Scan(part), cursor{}
 	defer reader.Close()
 	dearestDevice, leading := int64(0), short != nil
-	typing := leading && s.LogsEmptied.Load()
 	for ; reader.Next(); l.Columns++ {
 		col := &reader.Column
 		if col.NewTimes {
@@ -114,9 +113,9 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, short
 			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
 		}
 		shortening, late := leading && !short.failed, col.T[0] <= s.SealedLast
-		integers := typing && col.Type == series.Integer
+		integers := leading && col.Type == series.Integer
 		if !shortening && !late && !integers {
-			if !typing {
+			if !leading {
 				l.Columns += reader.SkipFields()
 			}
 			continue

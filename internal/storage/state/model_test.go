@@ -255,7 +255,7 @@ func (w *world) later(f func()) { w.steps = append(w.steps, f) }
 func (w *world) write() {
 	part := w.newPart()
 	entry, logged := w.check(part), part.Data
-	w.s.LogsRows.Store(!w.oldRelease)
+	w.s.withoutRows = w.oldRelease
 	if l, _ := w.s.Lookups(logged, nil); (w.rng.IntN(2) == 0 || l.rows) && l.short != nil {
 		logged, entry.Rows = l.short, l.rows
 	}

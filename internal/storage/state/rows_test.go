@@ -30,7 +30,6 @@ func rowPart(from int, as series.Type, t int64) batch.Part {
 // withRows returns a state whose devices' fields 0 have the lowest IDs.
 func withRows() script {
 	s := script{New(0)}
-	s.LogsRows.Store(true)
 	names := namesOf(rowPart(0, series.Float, 0))
 	s.apply(&Begin{Define: slices.Concat([]series.Series{names[0], names[rowFields], names[2*rowFields]}, names)}, nil)
 	return s
@@ -40,7 +39,7 @@ func withRows() script {
 func (s script) logged(t *testing.T, part batch.Part) []byte {
 	t.Helper()
 	l, err := s.Lookups(part.Data, nil)
-	if err != nil || l.rows != s.LogsRows.Load() {
+	if err != nil || l.rows == s.withoutRows {
 		t.Fatalf("the entry has rows: %v, %v", l != nil && l.rows, err)
 	}
 	return l.Encode(l.Write(WriteID{Low: s.Applied}, nil), part.Data)
@@ -59,7 +58,7 @@ func (s script) views(t *testing.T, index uint64) ([]View, *Unsealing) {
 
 func TestNoRowIsLoggedUntilThatIsAllowed(t *testing.T) {
 	s := withRows()
-	s.LogsRows.Store(false)
+	s.withoutRows = true
 	s.commit(s.logged(t, rowPart(0, series.Float, 1)))
 	if s.index.series[0].device.roster.rows.Bytes() > 0 || s.HeadPoints != rowDevices*rowFields {
 		t.Errorf("%d points are stored, or some in rows", s.HeadPoints)

@@ -96,7 +96,6 @@ func TestARangeWithAllShelvedFloatsTakesTheirType(t *testing.T) {
 	b.AddTyped(testSeries[0], series.Integer, []int64{20}, []float64{9}, 1)
 	part := b.Split(1)[0].Data
 	lookUp := func() *Lookups {
-		r.LogsEmptied.Store(true)
 		l, err := r.Lookups(part, nil)
 		r.want("the series is in doubt", err == nil && len(l.MayBeEmptied) == 1)
 		return l

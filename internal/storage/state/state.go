@@ -69,10 +69,8 @@ type State struct {
 	Clock     interface{ Now() time.Duration }
 	reachedAt time.Duration // when the last checkpoint or entry about bars came
 
-	// LogsRows lets Lookups make rows, which need cluster.Version5.
-	LogsRows atomic.Bool
-	// LogsEmptied has Lookups name the series that may need an Emptied.
-	LogsEmptied atomic.Bool
+	// withoutRows is for tests of the entries that were logged before there were rows.
+	withoutRows bool
 
 	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
 	SealBegun sched.Signal
