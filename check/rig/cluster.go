@@ -121,10 +121,19 @@ func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recor
 	if err := c.create(ctx); err != nil {
 		return err
 	}
-	if err := c.await(ctx, c.members...); err != nil || !opts.Offload {
+	err := c.await(ctx, c.members...)
+	if err == nil && c.Client.Grid.Load() {
+		err = c.nameDeviceLabels(ctx, 0)
+	}
+	if err != nil || !opts.Offload {
 		return err
 	}
 	return c.offload(ctx, 0)
+}
+
+// nameDeviceLabels says that the load's boards and sheets are separate devices, although they share values of `device`.
+func (c *Cluster) nameDeviceLabels(ctx context.Context, through int) error {
+	return c.operate(ctx, through, "admin", "device-labels", "--add", "board", "--add", "sheet")
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

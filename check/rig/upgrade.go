@@ -41,6 +41,9 @@ func (s *strike) rollingUpgrade() error {
 	if last, err := s.version(); err != nil || last.InUse != held.Newest {
 		return errors.Join(err, fmt.Errorf("want version %d, got %+v", held.Newest, last))
 	}
+	if err := s.nameDeviceLabels(s.ctx, s.members[0]); err != nil {
+		return err
+	}
 	s.Client.Grid.Store(true)
 	return s.replace(s.spared[0], s.wantPreviousRefused)
 }
