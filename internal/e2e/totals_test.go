@@ -118,6 +118,21 @@ func TestAnIntegralCountsNothingThatWasLeftOut(t *testing.T) {
 	s.wantRows("farm", map[string]string{`SELECT integral(kw, 1h) FROM bad`: whole})
 }
 
+func TestAStaleMarkerCutsAnIntegralUnlessAPointHasItsTime(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.scrape("", "up", sampleAt(0, 1), sampleAt(10, 1), sampleAt(15, staleMarker), sampleAt(40, 1), sampleAt(50, staleMarker), sampleAt(60, 1))
+	s.scrape("", "up", sampleAt(50, 1))
+	for range 2 {
+		s.wantRows("_none", map[string]string{
+			`SELECT integral(up) FROM _none`:                        "[[0 30]]",
+			`SELECT integral(up) FROM _none WHERE previous(up) > 0`: "[[0 30]]",
+			`SELECT integral(up) FROM (SELECT up FROM _none)`:       "[[0 30]]",
+		})
+		s.check(s.client.Seal(t.Context()))
+	}
+}
+
 // These are the differences that TestStatementsAgreeWithInfluxd leaves out.
 func TestInfluxDBsIntegralCountsWhatWasLeftOut(t *testing.T) {
 	var lines []string
