@@ -9,3 +9,4 @@ mutant put-unconditional storage/store/bucket.go 'b.Create(ctx, key, size, body)
 mutant old-copy-deletes storage/offload/sweep.go 'len(w.lost) > 0 && len(unnamed) > 0' 'false' ./internal/sim/promises -run OutsleptItsObjects
 mutant revocation-unrecorded api/accounts/grants.go 'p.Changes = append(p.Changes, registry.Revocation(old.Value))' '' ./internal/api/accounts -run JustTheGrants
 mutant revocation-unfollowed backup/standby_settle.go 'tokens || slices.ContainsFunc(tables[registry.Grants], registry.Item.IsRevocation)' 'tokens' ./internal/e2e -run RevokedAtTheSecondSite
+mutant stray-unread backup/archive/plan.go 'if f.what == "" {' 'if f.what == "" || !p.catalogue.Has(e.ID) {' ./internal/backup/archive -run 'StrayWithADamagedImage'

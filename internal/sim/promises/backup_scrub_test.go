@@ -12,7 +12,7 @@ import (
 
 func TestBackupsMendRotWithinTheScrubPeriod(t *testing.T) {
 	t.Parallel()
-	for _, steps := range []time.Duration{1, 6} {
+	for _, steps := range []int64{1, 6} {
 		onThreeNodes(t, func(r *rig) {
 			r.sealedBackup()
 			r.mustBackUp() // which reads the uploads back
@@ -23,7 +23,7 @@ func TestBackupsMendRotWithinTheScrubPeriod(t *testing.T) {
 			}
 			runner := r.Machines[0]
 			for step := range steps {
-				runner.Process.Skew = archive.ScrubPeriod * (step + 1) / steps
+				runner.Process.Skew = time.Duration(int64(archive.ScrubPeriod) * (step + 1) / steps)
 				_, err := r.try(runner, backups.Request{Action: backups.Create})
 				runner.Process.Skew = 0
 				r.Must(err)
