@@ -113,6 +113,10 @@ func TestARowThatMayBeATitleIsJoinedOnlyByAFlag(t *testing.T) {
 	expect(t, "time,p,w\n,kW,m/s\n2024-01-01,1,2\n", Options{HeadingLine: 1, JoinedLine: 2}, `{"p kW"}`+day1+`1; {"w m/s"}`+day1+"2")
 }
 
+func TestARowThatNamesFewColumnsIsAskedAbout(t *testing.T) {
+	expectDrafts(t, "Site,North,,,\n2024-01-01,1,2,3,4\n", "--no-headings")
+}
+
 func TestAMappingKeepsItsNamesAndMayJoinACodeWithItsWord(t *testing.T) {
 	const top = ",T1,T2\ntime,Status,Status\n2024-01-01,"
 	m := must(newFakeCluster(t).load(t, top+"3,ok\n", Options{})).Mapping

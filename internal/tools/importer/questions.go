@@ -82,6 +82,12 @@ func (f *File) assume(flag ask.Flag) bool {
 		return fill(&f.DateOrder, mapping.DayFirst)
 	case "--repeated-hour":
 		return fill(&f.RepeatedHour, mapping.RepeatedHour(value))
+	case "--time-column":
+		return len(f.TimeColumns) == 0 && add(&f.TimeColumns, value)
+	case "--decimal-hours":
+		return fill(&f.DecimalHours, true)
+	case "--sheet":
+		return fill(&f.Sheet, value)
 	case "--span-start":
 		return fill(&f.SpanStart, true)
 	case "--epoch":

@@ -116,3 +116,17 @@ func TestAnUnknownSwitchBesideAZoneWithSummerTimeIsAskedAbout(t *testing.T) {
 		expect(t, title+"\ntime,v\n2024-07-01 12:00,1\n", Options{}, "v 2024-07-01T12:00:00=1")
 	}
 }
+
+func TestWhatMaySpeakOfAZoneIsAskedAboutWhereverItStands(t *testing.T) {
+	for top, draft := range map[string]string{
+		"Time zone: UTC+1\nexcept in summer\ntime,v,": "+01:00",
+		"Time zone: UTC+1\nSummer: +2\ntime,v,":       "+01:00",
+		"Ajavöönd: Tallinn\ntime,v,":                  "Europe/Tallinn",
+		"time,v,All times CET":                        "Europe/Berlin",
+		"time,v,\n,All times CET,":                    "Europe/Berlin",
+		"time,v,\nTime zone:,CET,":                    "Europe/Berlin",
+	} {
+		expectDrafts(t, top+"\n2024-07-01 12:00,1,\n", "--timezone "+draft)
+	}
+	expect(t, "Site: Tallinn\ntime,v\n2024-07-01 12:00,1\n", Options{}, "v 2024-07-01T12:00:00=1")
+}

@@ -129,8 +129,8 @@ func (c *column) checkReadable(place string) error {
 	}
 	dress := c.examples[parse.Dressed]
 	if 2*c.counts[parse.Dressed] > c.filled() || dress.Line > 0 && c.numbers() == 0 && !remarkHeading.MatchString(c.name) {
-		return fmt.Errorf("%s %d: %.40q in %q is not a plain number, and neither are most of that column's cells: remove the "+
-			"units or symbols, or pass --skip-column %[4]q", place, dress.Line, dress.Text, c.name)
+		return ask.For("--skip-column", c.name, fmt.Errorf("%s %d: %.40q in %q is not a plain number, and neither are most of that column's cells: remove the "+
+			"units or symbols, or pass --skip-column %[4]q", place, dress.Line, dress.Text, c.name))
 	}
 	if long := c.longExample; 2*c.inexact > c.numbers() {
 		return ask.For("--tag-column", c.name, fmt.Errorf("%s %d: %.40s in %q %v, as most of that column's are: pass --tag-column %[4]q if it names a device, "+

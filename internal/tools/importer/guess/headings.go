@@ -111,6 +111,9 @@ func (p *top) chooseHeadings(rows []*reader.Row) (*reader.Row, error) {
 		return nil, p.askForHeadings(timed, timed[len(timed)-1])
 	case len(timed) == 1:
 		return timed[0], p.checkUnrivalled(timed[0], complete)
+	case len(wide) == 1 && p.headsTime(wide[0]) && 2*len(wide[0].Filled()) <= p.data().width():
+		return nil, ask.For("--no-headings", "", fmt.Errorf("line %d names few of the columns: pass --no-headings if it is a title, "+
+			"or else --heading-line %[1]d", wide[0].Line))
 	case len(wide) == 1:
 		return wide[0], nil
 	case len(complete) == 1 && !slices.ContainsFunc(wide, func(r *reader.Row) bool { return r.Line > complete[0].Line && p.headsTime(r) }):
@@ -118,7 +121,8 @@ func (p *top) chooseHeadings(rows []*reader.Row) (*reader.Row, error) {
 	case len(complete) == 0 && len(wide) == 2 && wide[0].Cell(p.key) == "":
 		return wide[1], nil // under captions
 	}
-	return nil, p.askForHeadings(wide, wide[len(wide)-1])
+	likely := slices.Concat(wide[:1], keep(wide, func(r *reader.Row) bool { return !p.mayBeUnits(r) }))
+	return nil, p.askForHeadings(wide, likely[len(likely)-1])
 }
 
 // checkUnrivalled fails if the row that names the time may be the units of the row above it, or a title of one below.

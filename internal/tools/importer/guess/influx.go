@@ -180,6 +180,6 @@ func (s *surveyor) checkTagLists() error {
 	if s.oddList.Line == 0 || s.SkipTagCheck {
 		return nil
 	}
-	return fmt.Errorf("%s %d: the tags %.80q are not in InfluxDB's order, or not those of the first row, so a comma may be part of a value: put a backslash before "+
-		"each comma and equals sign that is, or pass --skip-tag-check if none is", s.file.Unit, s.oddList.Line, s.oddList.Text)
+	return ask.For("--skip-tag-check", "", fmt.Errorf("%s %d: the tags %.80q are not in InfluxDB's order, or not those of the first row, so a comma may be part of a value: put a backslash before "+
+		"each comma and equals sign that is, or pass --skip-tag-check if none is", s.file.Unit, s.oddList.Line, s.oddList.Text))
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 	"github.com/shardline/shardline/internal/tools/importer/reader"
@@ -68,8 +69,8 @@ func (g *guesser) checkRivals(columns []*column) error {
 }
 
 func (g *guesser) differentTimes(best, other int) error {
-	return fmt.Errorf("the columns %q and %q hold different times: pass --time-column with the one that says when a row was measured, "+
-		"by its heading or like %s%d, and --skip-column for any values that go with another", g.name(best), g.name(other), mapping.Unnamed, other+1)
+	return ask.For("--time-column", g.name(best), fmt.Errorf("the columns %q and %q hold different times: pass --time-column with the one that says when a row was measured, "+
+		"by its heading or like %s%d, and --skip-column for any values that go with another", g.name(best), g.name(other), mapping.Unnamed, other+1))
 }
 
 // isAside reports whether a column beside a logger's own time, which comes first, says when something else happened. It does if

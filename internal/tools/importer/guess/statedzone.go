@@ -29,7 +29,7 @@ var (
 
 // isCaption reports whether a row above the data is about the whole table, and not about each column.
 func (g *guesser) isCaption(r *reader.Row) bool {
-	return r.Line < g.headingLine || r.Line > g.headingLine && (len(r.Filled()) < 2 && r.Cell(0) != "" || isSetting(r) || r.IsComment())
+	return r.Line < g.headingLine || r.Line > g.headingLine && (len(r.Filled()) < 2 || isSetting(r) || r.IsComment())
 }
 
 // headingsOver returns the cells of some columns from the headings down to the data.
@@ -133,6 +133,8 @@ func readRemarks(remarks []string) (all []zoneStatement) {
 		case stationName.MatchString(text) && !utcText.MatchString(text):
 		case titleMaySpeakOfZone(rest):
 			all = append(all, zoneStatement{text: text})
+		case seasonText.MatchString(text):
+			all = append(all, zoneStatement{text: text, kind: ofSeason})
 		case switchText.MatchString(text):
 			all = append(all, zoneStatement{text: text, kind: mayQualify})
 		}
@@ -153,6 +155,12 @@ func (g *guesser) statedZones() []zoneStatement {
 		}
 		all = append(all, readRemarks(remarks)...)
 	}
+	// A note may stand beside the headings, over no data.
+	for _, cell := range g.headingsOver(g.where(func(c int) bool { return g.sample.count(c, isFilled) == 0 })...) {
+		if hasZoneSign(cell) && strings.Contains(cell, " ") {
+			all = append(all, zoneStatement{text: cell})
+		}
+	}
 	if words := strings.ReplaceAll(g.TimeLayout, "MST", ""); hasZoneSign(words) {
 		s, ok := parseTitle(strings.TrimLeft(words, "0123456789-/.:_ T"))
 		if !ok {
@@ -166,7 +174,7 @@ func (g *guesser) statedZones() []zoneStatement {
 // settleZone gives times that name no zone the one that the user or the file states.
 func (g *guesser) settleZone(stated []zoneStatement) error {
 	if g.Zone != nil {
-		return g.overrule(keep(stated, func(s zoneStatement) bool { return s.kind != mayQualify }))
+		return g.overrule(keep(stated, func(s zoneStatement) bool { return s.kind != mayQualify && s.kind != ofSeason }))
 	} else if strings.Contains(g.TimeLayout, "MST") {
 		return nil // only --timezone can stand for the names in the times
 	}
@@ -201,6 +209,8 @@ func agreedZone(stated []zoneStatement) (given zoneStatement, err error) {
 			agrees = keeps(zone, s.zone)
 		case ofClock:
 			agrees = agrees && given.zone != nil
+		case ofSeason:
+			agrees = sameZone(zone, time.UTC)
 		case mayQualify:
 			agrees = !changes
 		}

@@ -59,8 +59,8 @@ func (e *spellings) check(place string, order mapping.DateOrder) error {
 	case e.noYear.Line > 0:
 		return fmt.Errorf("%s %d: %q seems to end in a time of day and not in a year: give each date its year", place, e.noYear.Line, e.noYear.Text)
 	case e.halfHour.Line > 0 && !e.minutes:
-		return fmt.Errorf("%s %d: %q may have minutes or a fraction of an hour: pass --decimal-hours if 13.50 is half past one, or else "+
-			"a --time-format such as '2006-01-02 15.04', with a --time-column for each column", place, e.halfHour.Line, e.halfHour.Text)
+		return ask.For("--decimal-hours", "", fmt.Errorf("%s %d: %q may have minutes or a fraction of an hour: pass --decimal-hours if 13.50 is half past one, or else "+
+			"a --time-format such as '2006-01-02 15.04', with a --time-column for each column", place, e.halfHour.Line, e.halfHour.Text))
 	case e.fourDigits.Line > 0 && e.sixDigits.Line > 0:
 		return fmt.Errorf("%s %d: %q may have lost its first zeros, since %s %d has seconds (%q): give all times of day the same digits",
 			place, e.fourDigits.Line, e.fourDigits.Text, place, e.sixDigits.Line, e.sixDigits.Text)

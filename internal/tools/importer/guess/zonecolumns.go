@@ -76,8 +76,8 @@ func (g *guesser) checkZoneColumns(clocks []int) error {
 				st.Offset, st.Zoned = offsetAt(when, headed), true
 			}
 			if apart := st.Instant().Sub(when).Abs(); ok && st.Zoned && apart > 0 && isZoneApart(apart) {
-				return fmt.Errorf("%s %d: %q has %.40q, which is not the row's time if that is read in %s: pass the right --timezone, "+
-					"or --time-column %[3]q, or --skip-column %[3]q if it says when something else happened", g.file.Unit, r.Line, g.name(c), r.Cell(c), zone)
+				return ask.For("--time-column", g.name(c), fmt.Errorf("%s %d: %q has %.40q, which is not the row's time if that is read in %s: pass the right --timezone, "+
+					"or --time-column %[3]q, or --skip-column %[3]q if it says when something else happened", g.file.Unit, r.Line, g.name(c), r.Cell(c), zone))
 			}
 		}
 		return nil

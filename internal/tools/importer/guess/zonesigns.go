@@ -27,16 +27,21 @@ var (
 		`time.?zone|zeitzone|tijdzone|tids?zon|fuseau|\bfuso\b|\bhuso\b|zona horaria|\bzone\W*[:=,]|时区|時區|タイムゾーン|часовой пояс|мск|` +
 		`daylight.?sav|(standard|daylight|summer|winter|local).?time|(sommer|winter|normal|orts|lokal)zeit|zeitumstell|(zomer|winter)tijd|` +
 		`(somm[ae]r|vinter|normal)tid|heure d.(été|hiver)|hor[aá]rio de|ora (legale|solare)|(time|clock).?(offset|shift|bias)|` +
+		`\bzona\W*[:=,]|aikavy|strefa|^\W*(offset|bias)\W*[1-9]\d{0,2}$|` +
 		`(^|[^\pL\d])[+-] ?(\d\d?:\d\d\b|[01]\d[03]0\b|\d\d?([.,]\d+)? ?(h|hrs?|hours?|std)\b)|\btime ?[+-] ?\d)`)
 	// aboutTimes matches a title that speaks of times. It is plain only if plainWord knows all its words.
 	aboutTimes = regexp.MustCompile(`(?i)\b(times?|timestamps?|dates|clocks?|zeit(en|angaben|stempel|basis)?|uhr(zeit)?|heures?|horas?|tijd(en)?|tid)\b|` +
 		`时间|時間|時刻|время`)
 	timeIdiom = regexp.MustCompile(`(?i)\btime[ -]?(series|step|lapse)|\b(real|run|down|up|over|cycle|lead|response|operating)[ -]times?\b`)
 	plainWord = regexp.MustCompile(`^(first|last|stop|step|stamps|range|span|resolution|average|averaging|sampling|scan|logging|elapsed|total|field|column|` +
-		`export|exported|report|created|creation|generated|saved|download|file|data|is|are|on|a|each|indicates?|marks?|refers?|dates)$`)
-	// switchText matches a setting that is on or off, or a shift, and a remark on a season.
-	switchText = regexp.MustCompile(`(?i)[:=,]\s*(on|off|yes|no|true|false|0|1|(en|dis)abled|never|none|ja|nein|oui|non|[+-]\d\d?)\W*$|` +
-		`\b(in|im|during|all) (the )?(summer|winter|sommer|year)\b`)
+		`export|exported|report|created|creation|generated|saved|download|file|data|is|are|on|a|each|indicates?|marks?|refers?|dates|stand|uhr|der|erstellt|erstellung)$`)
+	// switchText matches a setting that is on or off, and seasonText a remark that may limit another to a season.
+	switchText = regexp.MustCompile(`(?i)[:=,]\s*(on|off|yes|no|true|false|0|1|(en|dis)abled|never|none|ja|nein|oui|non)\W*$`)
+	seasonText = regexp.MustCompile(`(?i)\b(in|im|during|all) (the )?(summer|winter|sommer|year)\b|(summer|winter|sommer)\s*[:=,]|` +
+		`\b(except|unless|but|außer|sauf)\b|[:=,]\s*[+-]\d\d?$`)
+	// wordSetting matches a setting whose value is a word or two, and placeKey the name of one that says where the data is from.
+	wordSetting = regexp.MustCompile(`^([^:=,]+)[:=,\s]*[:=,]\s*(\pL+(?: \pL+)?)$`)
+	placeKey    = regexp.MustCompile(`(?i)site|station|location|city|town|place|plant|farm|project|name|source|region|country|author|user|ort$|stadt|ville|ciudad`)
 
 	placeWord   = regexp.MustCompile(`^(?i:` + zoneWords + `|` + placeWords + `|cat|eat|art|plus|minus|offset|zone)$`)
 	capitalZone = regexp.MustCompile(`\p{Ll}.*[ (\[]([A-Z]{1,4}T)\b|\p{Lu} ([ECMP]T)$`)
@@ -50,6 +55,9 @@ func hasZoneSign(text string) bool {
 
 // titleMaySpeakOfZone reports whether a remark is anything but plain.
 func titleMaySpeakOfZone(text string) bool {
+	if match := wordSetting.FindStringSubmatch(text); match != nil && !placeKey.MatchString(match[1]) && cityIn(match[2]) != "" {
+		return true // the setting may be the zone, in any language
+	}
 	text = timeIdiom.ReplaceAllString(text, " ")
 	isUnknown := func(word string) bool { return !timeWord.MatchString(word) && !plainWord.MatchString(word) }
 	return hasZoneSign(text) || aboutTimes.MatchString(spaced(text)) && (slices.ContainsFunc(wordsOf(text), isUnknown) || anyShift.MatchString(text))

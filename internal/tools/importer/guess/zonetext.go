@@ -19,7 +19,7 @@ const (
 	// After tokenize, @ is a zone's name or UTC with any offset, ~ an offset alone, and % a date.
 	leadText = `((logger|station|data) )?(time ?zone|tz|zeitzone|tijdzone|fuseau horaire|zona horaria)( iana| abbreviation)?|logger zone|clock|utcoffset|` +
 		`(all )?(local )?(dates and )?(time|times|time ?stamps?)( are| is)?( given| recorded)?( in)?|(alle )?(zeiten|zeitangaben)( sind)?( in)?|` +
-		`(period |from )?% (to )?%`
+		`(period |from )?% (to |- )?%`
 	besideText = `local time|ortszeit|time ?zone|time|fixed`
 )
 
@@ -67,6 +67,7 @@ const (
 	givesZone                        // of the data
 	ofOtherTime                      // it has the zone of some other time, which must agree
 	ofClock                          // it says that the clock is local, or whether it changes, and so needs a zone beside it
+	ofSeason                         // it may limit a stated zone to a part of the year
 	mayQualify                       // it is a switch, and matters only beside a zone with summer time
 )
 

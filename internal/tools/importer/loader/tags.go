@@ -157,8 +157,8 @@ func (w *tagWatch) check(report *Report) error {
 		return ask.For("--skip-tag-check", "", fmt.Errorf("%s %d: %s, but would be another series: spell them alike, or pass --skip-tag-check if they are two devices",
 			w.file.Unit, w.twin.Line, w.twin.Text))
 	case w.marked.Line > 0 && w.unmarked.Line > 0 && w.file.Headings == nil:
-		return fmt.Errorf("%s %d starts with %.40q, so it may be a comment or a row of data: remove it, or pass --skip-tag-check if it is data",
-			w.file.Unit, w.marked.Line, w.marked.Text)
+		return ask.For("--skip-tag-check", "", fmt.Errorf("%s %d starts with %.40q, so it may be a comment or a row of data: remove it, or pass --skip-tag-check if it is data",
+			w.file.Unit, w.marked.Line, w.marked.Text))
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
 )
 
@@ -85,7 +86,7 @@ func (s *sheet) choose(name string) (string, error) {
 	case len(sheets) == 0:
 		return "", errors.New("no sheet of this Excel workbook holds numbers or times")
 	case len(sheets) > 1 && name == "":
-		return "", fmt.Errorf("the sheets %.1000s may all hold data: import each with --sheet, and its own --measurement or --label", parse.QuoteAll(sheets))
+		return "", ask.For("--sheet", sheets[0], fmt.Errorf("the sheets %.1000s may all hold data: import each with --sheet, and its own --measurement or --label", parse.QuoteAll(sheets)))
 	}
 	return cmp.Or(name, sheets[0]), nil
 }
