@@ -25,6 +25,8 @@ func TestAnOutageRenamesNoColumn(t *testing.T) {
 		"time,T1,,T2,\n,p,w,p,w":                                 "T1 p,T1 w,T2 p,T2 w",
 		"time,T1,,T2\n,p,w,p,w":                                  "T1 p,T1 w,T2 p,T2 w",
 		",T1,,T2,\n,p,w,p,w":                                     "T1 p,T1 w,T2 p,T2 w",
+		"when,T1,,T2,\n,p,w,p,w":                                 "T1 p,T1 w,T2 p,T2 w",
+		"when,T1,,T2,\nwhen,p,w,p,w":                             "T1 p,T1 w,T2 p,T2 w",
 		",T1,T1,T2,,\ntime,p,w,x,p,w":                            "T1 p,T1 w,T2 x,T2 p,T2 w",
 		",T1,T2,T3\ntime,p,p,p\n,kW,kW,MW":                       "T1 p,T2 p,T3 p",
 		"time,T1,,T2,\n,p,yaw error,p,yaw error":                 "T1 p,T1 yaw error,T2 p,T2 yaw error",

@@ -118,8 +118,10 @@ func (p *top) chooseHeadings(rows []*reader.Row) (*reader.Row, error) {
 		return wide[0], nil
 	case len(complete) == 1 && !slices.ContainsFunc(wide, func(r *reader.Row) bool { return r.Line > complete[0].Line && p.headsTime(r) }):
 		return complete[0], nil
-	case len(complete) == 0 && len(wide) == 2 && wide[0].Cell(p.key) == "":
+	case len(complete) == 0 && len(wide) == 2 && !p.mayBeTitleOf(wide[1], wide[0]):
 		return wide[1], nil // under captions
+	case len(complete) == 0 && len(wide) == 2 && !p.headsTime(wide[1]):
+		return wide[0], nil // the captions themselves
 	}
 	likely := slices.Concat(wide[:1], keep(wide, func(r *reader.Row) bool { return !p.mayBeUnits(r) }))
 	return nil, p.askForHeadings(wide, likely[len(likely)-1])
