@@ -27,6 +27,9 @@ The rule looks at the rows above the data, the time's column and the table's wid
 | Only a first line with distinct names needs no flag | Not built. Every file with a title or captions would ask |
 | **The row that names the time, joined with a neighbour where that makes its names distinct** | Chosen. The ranking and the lists of states and spares are gone |
 
+Of 685 random tops with captions, units and titles, 375 keep their names, 174 that 0.6.1 refused now load, and 50 are refused by both. 75 get other names, and 11 now ask.
+`--heading-line` restores the names of all but 31 of those, and 0.6.1's mapping of all. A first version asked about 29, as it joined captions only where the time's heading was a known one.
+
 No such rule can keep all of 0.6.1's names, since those differed between months. Three cases change:
 
 - Captions over three or more columns each are now joined. 0.6.1 ignored a row that headed under half of the columns.

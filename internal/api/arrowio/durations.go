@@ -30,6 +30,9 @@ func DurationFields(framed []byte) map[string]int {
 			if field.GetByteSlot(slot(fieldType), 0) == typeDuration {
 				duration := field.at(field.Pos + field.offset(fieldTypeTable))
 				decimals[name] = 3 * int(duration.GetInt16Slot(slot(durationUnit), unitMilliseconds))
+				if decimals[name] < 0 || decimals[name] > 9 {
+					panic("its Arrow schema has an unknown unit of time")
+				}
 			}
 			visit(field, fieldChildren, name+".", depth+1)
 		}

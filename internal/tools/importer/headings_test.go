@@ -141,7 +141,7 @@ func TestATagTakesNoCaptionOfItsNeighbours(t *testing.T) {
 }
 
 func TestSettingsWithListsAreNoRows(t *testing.T) {
-	const settings = "Site=hill\nField 1: time\nField 2,4: speed by level\nField 3,5: direction by level\n"
-	want := "column_2" + day1 + "1; column_3" + day1 + "2; column_4" + day1 + "3; column_5" + day1 + "4"
-	expect(t, settings+"2024-01-01,1,2,3,4\n", Options{}, want)
+	const settings = "Site=hill\nField 1: time\nField 2,4,6: speed by level\nField 3,5,7: direction by level\n"
+	want := "column_2" + day1 + "1; column_7" + day1 + "2"
+	expect(t, settings+"2024-01-01,1,,,,,2\n", Options{}, want)
 }
