@@ -55,7 +55,7 @@ A title such as `Turbine: T1` above the table still loads, since the file's name
 
 ## Retention policies
 
-`influx_inspect export` writes `CREATE DATABASE x WITH NAME p` for every policy, so even a dump's only policy need not be the default. Import therefore asks.
+By its source, `influx_inspect export` writes `CREATE DATABASE x WITH NAME p` from the names of folders, whatever the default is. So even a dump's only policy need not be the default. Import therefore asks.
 Dropping `_rp` from every policy would mix raw points with their averages. Where the default is another, `autogen` needs a new name, since it means no label here.
 A plain `CREATE DATABASE` with no default stated anywhere leaves `autogen` the default, and needs no flag.
 
