@@ -1,7 +1,7 @@
 // The node's HTTP API.
 import { dateOf, now, setClock } from "./clock";
 import { type Chart, COMPACT_TYPE, describe, readChart } from "./compact";
-import { type Series, selectorOf } from "./series";
+import { type Line, type Series, selectorOf } from "./series";
 import { parseTime, type Range } from "./time";
 import { currentToken, replaceToken } from "./token";
 
@@ -49,6 +49,8 @@ export interface Answer extends Chart {
   /** From the request to the last byte. */
   millis: number;
   headers: Headers;
+  /** The series that ended before the range, if it was read in parts. Otherwise they are among its lines. */
+  ended?: Line[];
   /** What its lines were worked out by. They cannot be asked for by name. */
   formulas?: Derived[];
   /** The longest that each input was let hold, or 0 for no limit. */

@@ -55,8 +55,8 @@ export function removeVariable(view: View, label: string): Partial<View> {
   };
 }
 
-/** Sets some variables. Another whose value does not go with them, such as a turbine of another site, takes the first that does. */
-export async function setVariables(view: View, given: Variables): Promise<Partial<View>> {
+/** Some variables, and the view's others. One that does not go with them, such as another site, takes the first value that does. */
+export async function agreeingWith(view: View, given: Variables): Promise<Variables> {
   const agreed = new Map(given);
   for (const [label, old] of view.variables) {
     if (given.has(label) || !old) continue;
@@ -64,6 +64,11 @@ export async function setVariables(view: View, given: Variables): Promise<Partia
       (await fetchValues(label, [allWith(chosen(within))], 1, signal)).values[0];
     agreed.set(label, (await first([...agreed, [label, old]])) ?? (await first(agreed)) ?? old);
   }
+  return agreed;
+}
+
+export async function setVariables(view: View, given: Variables): Promise<Partial<View>> {
+  const agreed = await agreeingWith(view, given);
   const isNew = [...given.keys()].some((label) => !view.variables.has(label));
   return withVariables(view, new Map([...(isNew ? given : []), ...view.variables, ...agreed]));
 }

@@ -1,10 +1,10 @@
 // Keeps the panels in step with the view in the URL. Every change goes through the URL, so Back undoes it.
 import { fetchClock, mayPass, RETRY_SECONDS, refusedAs } from "./api";
 import { BoardBar, GONE } from "./board";
-import { bindToLabels, goTo, setVariables } from "./choosing";
+import { agreeingWith, bindToLabels, goTo, setVariables } from "./choosing";
 import { dateOf, now } from "./clock";
-import { exactSelector, extentOf, suggestPanels } from "./discover";
-import { byId } from "./dom";
+import { exactDevice, exactSelector, extentOf, suggestPanels } from "./discover";
+import { byId, setChildren } from "./dom";
 import { plainly } from "./explain";
 import { openLibrary } from "./library";
 import { openOptions } from "./options";
@@ -35,6 +35,8 @@ export class Dashboard {
   private range?: Range;
   private loading = new AbortController();
   private nextRefresh = 0;
+  /** The timer of the last action that failed for a reason that may pass. */
+  private nextAttempt = 0;
   private overdue?: () => void;
   /** How often it has looked in vain for something to show. */
   private suggestions = 0;
@@ -53,7 +55,7 @@ export class Dashboard {
   );
 
   private readonly search = new Search({
-    open: (what) => this.withSelector(what, (text) => this.open(text)),
+    open: (what) => this.withSelector(what, (text) => this.open({ text })),
     addToLast: (what) => this.withSelector(what, (text) => this.addToLast(text)),
   });
 
@@ -79,7 +81,7 @@ export class Dashboard {
       if (how === "step") visit(formatView(this.view));
       else history.replaceState(how === "undo" ? UNDONE : history.state, "", formatView(this.view));
     },
-    open: (series) => this.withSelector(series, (text) => this.open(text)),
+    open: (panel, line) => this.openLine(panel, line),
     fit: (panel) => this.fit([panel.filled]),
     zoom: (range) => this.change(pinned(range)),
     zoomOut: () => this.move(-1n, 1n),
@@ -170,7 +172,7 @@ export class Dashboard {
         if (view === this.view) this.change(settings);
       } catch (error) {
         this.pickers.show(this.view.variables);
-        notify(plainly(error));
+        this.failed(error, () => this.choose(settingsFor));
       }
     });
   }
@@ -181,18 +183,37 @@ export class Dashboard {
       typeof what === "string"
         ? bindToLabels(what, [...this.view.variables.keys()])
         : exactSelector(what, new AbortController().signal);
-    text.then(use, (error) => notify(plainly(error)));
+    text.then(use, (error) => this.failed(error, () => this.withSelector(what, use)));
   }
 
-  private open(text: string): void {
-    this.change({ panels: [...this.view.panels, { text }] });
+  /** Says why an action failed. It is tried again while that may help, unless the user has gone on to another view. */
+  private failed(error: unknown, again: () => void): void {
+    const { view } = this;
+    notify(plainly(error));
+    clearTimeout(this.nextAttempt);
+    if (mayPass(error)) this.nextAttempt = window.setTimeout(() => view === this.view && again(), RETRY_SECONDS * 1000);
+  }
+
+  /** Gives one of a panel's lines a panel of its own, in which it is worked out in the same way. */
+  private openLine(panel: Panel, line: Series): void {
+    const { states, band, ...working } = panel.options;
+    const exact = working.formula ? exactDevice : exactSelector;
+    const { unit } = this.view.panels[this.panels.indexOf(panel)]!;
+    exact(line, new AbortController().signal).then(
+      (text) => this.open(working.formula || working.against ? { text, unit, ...working } : { text }),
+      (error) => this.failed(error, () => this.openLine(panel, line)),
+    );
+  }
+
+  private open(panel: PanelView): void {
+    this.change({ panels: [...this.view.panels, panel] });
     this.panels.at(-1)?.root.scrollIntoView({ block: "nearest" });
   }
 
   private addToLast(text: string): void {
     const last = this.panels.at(-1);
     if (last && !last.options.formula) this.edit(last, { text: `${last.text}; ${text}` });
-    else this.open(text);
+    else this.open({ text });
   }
 
   private openOptions(panel: Panel): void {
@@ -233,7 +254,7 @@ export class Dashboard {
       if (extent) this.change(pinned(extent));
       else notify("No series with points matches.");
     } catch (error) {
-      if (view === this.view) notify(plainly(error));
+      if (view === this.view) this.failed(error, () => this.fit(panels));
     }
   }
 
@@ -254,7 +275,11 @@ export class Dashboard {
       const board = await fetchBoard(id, signal);
       if (signal.aborted) return;
       if (!board) return notify(GONE);
-      history.replaceState(null, "", formatView(viewOf(board, location.hash)));
+      const view = viewOf(board, location.hash);
+      const given = [...parseView(location.hash).variables].filter(([label]) => view.variables.has(label));
+      const agreed = given.length > 0 ? await agreeingWith(view, new Map(given)) : [];
+      if (signal.aborted) return;
+      history.replaceState(null, "", formatView({ ...view, variables: new Map([...view.variables, ...agreed]) }));
       this.board.opened(board);
       this.follow();
     } catch (error) {
@@ -277,9 +302,10 @@ export class Dashboard {
     });
     for (const panel of spare) panel.destroy();
     const grid = byId("panels");
-    for (const [i, { root }] of this.panels.entries()) {
-      if (grid.children[i] !== root) grid.insertBefore(root, grid.children[i] ?? null);
-    }
+    setChildren(
+      grid,
+      this.panels.map(({ root }) => root),
+    );
     grid.classList.toggle("counted", this.view.cols > 0);
     grid.style.setProperty("--columns", String(this.view.cols));
     byId("welcome").hidden = this.panels.length > 0;

@@ -3,7 +3,7 @@ import { fetchLabels, fetchSeries, fetchTable, fetchValues } from "./api";
 import { fetchWholeChart } from "./parts";
 import { labelMatchers, matcher, type Series, selector, selectorOf, splitSelectors } from "./series";
 import { ALL_TIME, type Range } from "./time";
-import { NAME } from "./words";
+import { allWith, NAME } from "./words";
 
 const SUGGESTED_PANELS = 6;
 const SUGGESTED_LINES = 12;
@@ -29,11 +29,21 @@ function spread(all: string[]): string[] {
   return Array.from({ length: count }, (_, i) => all[Math.floor((i * all.length) / count)]!);
 }
 
-/** A selector of this series alone: it rules out the labels that other series have besides these. */
+/** A selector of this series alone. */
 export async function exactSelector(series: Series, signal: AbortSignal): Promise<string> {
-  const labels = await fetchLabels([selectorOf(series)], signal);
+  return selector(series.name, await exactMatchers(series, selectorOf(series), signal));
+}
+
+/** A selector of the series of one device alone. */
+export async function exactDevice(device: Series, signal: AbortSignal): Promise<string> {
+  return allWith(await exactMatchers(device, allWith(labelMatchers(device)), signal));
+}
+
+/** Rules out the labels that other series within a selector have besides these. */
+async function exactMatchers(series: Series, within: string, signal: AbortSignal): Promise<string[]> {
+  const labels = await fetchLabels([within], signal, "all");
   const absent = labels.filter((label) => !series.labels.has(label)).map((label) => matcher(label, "=", ""));
-  return selector(series.name, [...labelMatchers(series), ...absent]);
+  return [...labelMatchers(series), ...absent];
 }
 
 /** The range that holds every point of the panels, if they have any. */

@@ -33,3 +33,21 @@ export function download(name: string, content: Blob): void {
 export function wrappable(text: string): (Node | string)[] {
   return text.split(/(?<=[_./])/).flatMap((part, i) => (i === 0 ? [part] : [element("wbr"), part]));
 }
+
+/** Has Escape put a box's text back, and leave it. */
+export function cancelOnEscape(box: HTMLInputElement, original: () => string): void {
+  box.addEventListener("keydown", ({ key, isComposing }) => {
+    if (key !== "Escape" || isComposing) return;
+    box.value = original();
+    box.blur();
+  });
+}
+
+/** Sets an element's children. Those that it has already stay in place, and so keep the focus. */
+export function setChildren(parent: Element, children: Element[]): void {
+  const wanted = new Set(children);
+  for (const old of [...parent.children]) if (!wanted.has(old)) old.remove();
+  for (const [i, child] of children.entries()) {
+    if (parent.children[i] !== child) parent.insertBefore(child, parent.children[i] ?? null);
+  }
+}

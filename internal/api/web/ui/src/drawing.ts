@@ -1,7 +1,7 @@
 // What to draw of an answer: the range of the bottom axis, the points within it, and the traces through them.
 import type { Answer } from "./api";
 import { breaksOf, reachOf } from "./curve";
-import { clipped, traceOf, within, withNeighbours, withPoints } from "./gaps";
+import { clipped, traceOf, withNeighbours, withPoints } from "./gaps";
 import { outagesOf } from "./pace";
 import { type Points, selectorOf } from "./series";
 import type { Surroundings } from "./surroundings";
@@ -21,10 +21,8 @@ export function linesToDraw(answer: Answer, view: View, { edges, paces, holdsOn 
     }
     return clipped(trace, range);
   });
-  const lines = answer.lines.map((line) => ({
-    ...line,
-    ...within(withPoints(line, edges.get(selectorOf(line))), range),
-  }));
+  // The CSV has what the tooltip does, which includes the edges of gaps.
+  const lines = answer.lines.map((line, i) => ({ ...line, t: traces[i]!.t, v: traces[i]!.v }));
   return { range, lines, traces };
 }
 

@@ -36,6 +36,11 @@ export function bindingsOf({ with: text = "" }: Options): Map<string, string> {
   return new Map(pairs);
 }
 
+/** Says which series the names of With stand for, as they follow no variable unless they name it. */
+export function describeBindings({ formula, with: text = "" }: Options): string {
+  return formula && text ? `With ${text}` : "";
+}
+
 /** What to ask for: the selectors, or the formula for the devices of each. */
 export function itemsFor(selectors: string[], options: Options, limits: Holds = new Map()): (string | Derived)[] {
   const { formula: expr, where } = options;
@@ -43,6 +48,7 @@ export function itemsFor(selectors: string[], options: Options, limits: Holds = 
     if (where) throw new Mistake("where", where, "A condition needs a formula, which may be just a field's name.");
     return selectors;
   }
+  refuseCarets(options);
   const inputs = [...inputsOf({ formula: expr, where }).keys()];
   const holds = Object.fromEntries(inputs.map((input) => [input, holdOf(limits, input)]));
   const shared = { expr, where: where || undefined, with: Object.fromEntries(bindingsOf(options)), holds };
@@ -50,16 +56,38 @@ export function itemsFor(selectors: string[], options: Options, limits: Holds = 
   return selectors.map((devices) => ({ name, devices: orAll(devices), ...shared }));
 }
 
+/** To the node ^ is an exclusive or, which gives a plausible line to someone who means a power. */
+function refuseCarets(options: Options): void {
+  for (const option of ["formula", "where"] as const) {
+    const text = options[option] ?? "";
+    const at = text.replace(TERM, (term) => " ".repeat(term.length)).indexOf("^");
+    if (at < 0) continue;
+    const why = "For a power, write pow(a, b). For an exclusive or, write (a | b) - (a & b).";
+    throw new Mistake(option, text, why, at, at + 1);
+  }
+}
+
 /** Variables that are set to any may leave a selector empty. */
 export const orAll = (devices: string) => (/^{\s*}$/.test(devices) ? allWith([]) : devices);
 
 const POINTED = /^series\[\d+\]\.(expr|where): (?:at character (\d+), "(?:\\.|[^"\\])*": |(at its end): )?(.*)$/s;
 
+/** The parser's own words, and plainer ones. */
+const REWORDED: [RegExp, string][] = [
+  [
+    /^(invalid duration|overflowed duration).*/s,
+    "A number has only digits and a point: write 1000 for 1e3, and 2 * x for 2x.",
+  ],
+  [/^unable to parse (integer|number).*/s, "This number is too large."],
+  [/^found EOF/, "found the end"],
+  [/expected identifier, string, number, bool$/, "expected a name, a number or a function"],
+];
+
 /** Turns the node's refusal of a formula into a Mistake. Other errors stay. */
 export function located(error: unknown, options: Options): unknown {
   const [, member, character, atEnd, reason] = (error instanceof Refusal && POINTED.exec(error.message)) || [];
   if (!reason) return error;
-  const why = reason.replace(/^found EOF/, "found the end");
+  const why = REWORDED.reduce((text, [parsers, plainer]) => text.replace(parsers, plainer), reason);
   const option = member === "expr" ? "formula" : "where";
   const text = options[option] ?? "";
   if (!character) return new Mistake(option, text, why, atEnd ? text.length : 0);

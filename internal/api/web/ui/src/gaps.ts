@@ -89,7 +89,7 @@ export function withPoints(line: Line, more: Point[] = []): Line {
 }
 
 /** The points that lie in a range. */
-export function within(points: Points, range: Range): Points {
+function within(points: Points, range: Range): Points {
   const [from, to] = [upTo(points, range.start - 1n), upTo(points, range.end - 1n)];
   return { t: points.t.subarray(from, to), v: points.v.subarray(from, to) };
 }

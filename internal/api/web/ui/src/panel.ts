@@ -1,14 +1,15 @@
 // A panel: its selectors, its chart or the reason that it has none, its legend and its cost.
+import { describeAbsent, fetchKnown } from "./absent";
 import { type Answer, type Bins, type Figures, fetchSeries } from "./api";
 import { type Band, outlineOf } from "./band";
 import { Colors } from "./colors";
 import { csvFile, formatValue } from "./csv";
 import { binName, type CurveLine, curveLayout } from "./curve";
-import { button, download, element, singleButton, wrappable } from "./dom";
+import { button, cancelOnEscape, download, element, singleButton, wrappable } from "./dom";
 import { curvesToDraw, linesToDraw } from "./drawing";
 import { explain, plainly } from "./explain";
 import { bands, missingParts, report } from "./failure";
-import { located, Mistake, misspelt } from "./formulas";
+import { describeBindings, located, Mistake, misspelt } from "./formulas";
 import { isBlank, type Trace } from "./gaps";
 import { describeHolds } from "./holds";
 import { briefTime, briefValue } from "./hover";
@@ -21,7 +22,7 @@ import type { Timeline } from "./states";
 import { describeUnshownText, type Surroundings } from "./surroundings";
 import { formatLength, formatTime, type Range } from "./time";
 import { Timelines } from "./timelines";
-import { titleOf, titleWith } from "./titles";
+import { fileNameOf, titleOf, titleWith } from "./titles";
 import { METHODS, type Options, type PanelView, type View } from "./view";
 
 const NOTHING = { t: new BigInt64Array(), v: new Float64Array(), enters: undefined, leaves: undefined };
@@ -33,7 +34,7 @@ export interface PanelActions {
   openOptions(panel: Panel): void;
   /** Writes the panels' settings to the link: as a step that Back undoes, as a part of the last step, or to undo that. */
   remember(how: Remembering): void;
-  open(series: Series): void;
+  open(panel: Panel, line: Series): void;
   fit(panel: Panel): void;
   zoom(range: Range): void;
   zoomOut(): void;
@@ -49,7 +50,7 @@ export class Panel {
   private readonly heading = element("h2");
   private readonly cost = element("span", { className: "cost" });
   private readonly legend = new Legend({
-    open: (series) => this.actions.open(series),
+    open: (series) => this.actions.open(this, series),
     highlight: (index) => this.plot.highlight(index),
     sort: (sort) => {
       this.adjust({ sort: sort === "name" ? "" : sort }, "step");
@@ -59,6 +60,7 @@ export class Panel {
   private readonly warning = element("p", { className: "warning" });
   private readonly lacking = element("p", { className: "warning", hidden: true });
   private readonly bandKey = element("p", { className: "band", hidden: true });
+  private readonly absent = element("p", { className: "note absent" });
   private readonly holdsKey = element("p", { className: "holds", hidden: true });
   private readonly timelines = new Timelines((range) => this.actions.zoom(range));
   readonly optionsButton = singleButton("Options", "Add states, a formula, a band or a curve", () =>
@@ -97,6 +99,7 @@ export class Panel {
   ) {
     const input = element("input", { value: text, title: text, ariaLabel: "Selectors", spellcheck: false });
     input.onchange = () => actions.edit(this, input.value);
+    cancelOnEscape(input, () => text);
     const close = singleButton("×", "Close the panel", () => {
       input.onchange = null;
       actions.edit(this, "");
@@ -113,7 +116,9 @@ export class Panel {
       this.timelines.root,
       this.bandKey,
       this.holdsKey,
+      element("p", { className: "note bound" }, describeBindings(options)),
       this.legend.root,
+      this.absent,
       this.lacking,
       this.warning,
       this.cost,
@@ -159,7 +164,7 @@ export class Panel {
   show(answer: Answer, view: View, around: Surroundings): void {
     this.held = answer;
     const { range, lines, traces } = answer.bins ? curvesToDraw(answer) : linesToDraw(answer, view, around);
-    if (this.root.dataset.state !== "refreshing") this.cost.textContent = "";
+    if (this.root.dataset.state !== "refreshing") this.cost.textContent = this.absent.textContent = "";
     this.replace("ready", range, lines, traces, view, { ...around, bins: answer.bins, holds: answer.holds });
     this.root.classList.add("old-figures");
     this.sayIfEmpty();
@@ -171,11 +176,11 @@ export class Panel {
   async annotate(answer: Answer, view: View, signal: AbortSignal): Promise<void> {
     const selectors = splitSelectors(this.filled);
     if (selectors.length === 1 && answer.lines.length > 0) this.doubted = [];
+    const series = answer.formulas?.length ? answer.formulas : selectors;
     try {
-      const [figures, mistake, unshown, ...listings] = await Promise.all([
-        this.lines.length > 0
-          ? fetchAllFigures(answer.formulas?.length ? answer.formulas : selectors, answer, signal)
-          : new Map(),
+      const [figures, known, mistake, unshown, ...listings] = await Promise.all([
+        this.lines.length > 0 ? fetchAllFigures(series, answer, signal) : new Map(),
+        this.lines.length > 0 ? fetchKnown(answer, series, signal) : [],
         this.lines.length > 0 ? undefined : misspelt(this.filled, this.options, signal),
         this.unshownText ?? (answer.bins ? "" : describeUnshownText(selectors, this.states, signal)),
         ...this.doubted.map((text) => fetchSeries([text], 1, signal, "all")),
@@ -183,6 +188,7 @@ export class Panel {
       if (signal.aborted) return;
       this.legend.setFigures(figures);
       this.showCost(answer, figures, view);
+      this.absent.textContent = describeAbsent(known, this.lines, answer.asked, view.tz);
       const unknown = this.doubted.filter((_, i) => listings[i]!.series.length === 0);
       const text = unknown.length > 0 ? `No series matches ${unknown.join(" or ")}. Check the spelling.` : "";
       const none = unknown.length === selectors.length;
@@ -208,7 +214,7 @@ export class Panel {
     const opened = this.message.querySelector("details")?.open ?? false;
     const missing = missingParts(error, range);
     this.replace("failed", range, [], [], view);
-    this.warning.textContent = this.cost.textContent = "";
+    this.warning.textContent = this.cost.textContent = this.absent.textContent = "";
     this.message.append(...report(error, missing, view.tz));
     if (error instanceof Mistake) this.message.append(this.mendButton());
     this.message.querySelector("details")?.toggleAttribute("open", opened);
@@ -351,15 +357,10 @@ export class Panel {
   }
 
   private async download(): Promise<void> {
-    const name =
-      titleOf(this.own.only || this.filled)
-        .match(/\w+/g)
-        ?.join("-")
-        .slice(0, 60) ?? "chart";
     if (this.csv.ariaBusy === "true") return;
     this.csv.ariaBusy = "true";
     const file = await csvFile(this.shown, this.bins && curveLayout(this.bins));
     this.csv.ariaBusy = "false";
-    download(`${name}.csv`, file);
+    download(`${fileNameOf(this.own.only || this.filled)}.csv`, file);
   }
 }

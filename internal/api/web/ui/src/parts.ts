@@ -15,6 +15,10 @@ type Scope = Pick<Question, "series" | "snapshot" | "start" | "end">;
 const isTooMuch = (error: unknown) =>
   error instanceof Refusal && error.code === "over_budget" && !error.message.startsWith("gaps:");
 
+/** Takes a line of a listing. */
+const endedBefore = ({ t, before, after }: Line, start: bigint) =>
+  t.length === 0 && !after && (!before || before.t < start);
+
 /** Lists series by a chart, since a look-up would not be of the snapshot. */
 async function listSeries({ series, snapshot, start, end }: Scope, signal: AbortSignal): Promise<Answer> {
   const least = { series, snapshot, method: "m4", points: 1 };
@@ -41,8 +45,7 @@ async function inParts<T>(scope: Scope, signal: AbortSignal, ask: Ask<T>): Promi
       if (!listing) {
         listing = await listSeries(scope, signal);
         const { start } = rangeAsked(scope, listing.headers);
-        const ended = (line: Line) => line.t.length === 0 && !line.after && (!line.before || line.before.t < start);
-        all = listing.lines.filter((line) => !ended(line)).map(exactly);
+        all = listing.lines.filter((line) => !endedBefore(line, start)).map(exactly);
         if (all.length === 0) return [await ask(series, listing, true)];
         if (all.length === 1) return askFor(all);
       }
@@ -55,15 +58,18 @@ async function inParts<T>(scope: Scope, signal: AbortSignal, ask: Ask<T>): Promi
 }
 
 export async function fetchWholeChart(question: Question, signal: AbortSignal, held?: Chart): Promise<Answer> {
+  let listed: Line[] = [];
   const parts = await inParts(question, signal, (series, listing, bare) => {
     if (!listing) return fetchChart(question, signal, held);
     const { snapshot, headers } = listing;
+    listed = listing.lines;
     const part = { ...question, series, snapshot, ...rangeAsked(question, headers) };
     return fetchChart(bare ? { ...part, neighbours: undefined } : part, signal);
   });
   return {
     ...parts[0]!,
     lines: parts.flatMap((part) => part.lines),
+    ended: listed.filter((line) => endedBefore(line, parts[0]!.asked.start)),
     keys: parts.flatMap((part) => part.keys),
     millis: parts.reduce((sum, part) => sum + part.millis, 0),
   };

@@ -1,6 +1,6 @@
 // A box for each variable. It suggests the label's values that hold what is typed, within the variables before it.
 import { fetchValues } from "./api";
-import { byId, element } from "./dom";
+import { byId, cancelOnEscape, element } from "./dom";
 import { naturally } from "./series";
 import { chosen, type Variables } from "./variables";
 import { allWith, containing } from "./words";
@@ -42,6 +42,7 @@ export class Pickers {
       suggest("");
     };
     input.onblur = () => Object.assign(input, { value: current(), placeholder: "Any" });
+    cancelOnEscape(input, () => "");
     input.oninput = () => suggest(input.value);
     input.onchange = () => input.value && this.choose(label, input.value);
     const all = element("button", { type: "button", ariaLabel: `Any ${label}` }, "Any");

@@ -1,16 +1,27 @@
 // The side bar: the names that match the search, each of which unfolds into its series.
-import { fetchLabels, fetchSeries, fetchValues, mayPass, RETRY_SECONDS } from "./api";
-import { button, byId, element, singleButton, wrappable } from "./dom";
-import { plainly } from "./explain";
+import { fetchLabels, fetchSeries, fetchValues } from "./api";
+import { button, byId, element, setChildren, singleButton, wrappable } from "./dom";
+import { fillList } from "./lists";
 import { Roving } from "./roving";
 import { naturally, type Series, selectorOf, shortNames, splitSelectors } from "./series";
-import { NAME, type Probe, type Reading, ranked, readingsOf, scopeOf, selectorFor, typedNames } from "./words";
+import {
+  isSelector,
+  NAME,
+  type Probe,
+  type Reading,
+  ranked,
+  readingsOf,
+  scopeOf,
+  selectorFor,
+  typedNames,
+} from "./words";
 
 const MAX_ROWS = 300;
 const MAX_RANKED = 10_000;
 /** Series are counted up to this many. */
 const MAX_COUNTED = 1000;
 const TYPING_PAUSE_MS = 150;
+const UPDATE_MS = 30_000;
 
 export interface SearchActions {
   /** Each takes selectors, or one series. */
@@ -23,6 +34,10 @@ export class Search {
   private readonly results = byId("results");
   private running = new AbortController();
   private typing = 0;
+  /** The rows of this search. An update keeps them, with the focus and what is unfolded. */
+  private readonly made = new Map<string, HTMLElement>();
+  /** For each name's row, what brings its count and its unfolded series up to date. */
+  private readonly updates = new WeakMap<Element, () => void>();
   /** A count takes a request, so a row gets one only when it comes into view. */
   private readonly uncounted = new WeakMap<Element, string[]>();
   private readonly viewport = new IntersectionObserver((entries) => {
@@ -42,6 +57,8 @@ export class Search {
       if (this.holdsSelector()) return actions.open(this.input.value.trim());
       if (await this.run()) this.results.querySelector<HTMLElement>(".open")?.click();
     };
+    addEventListener("focus", () => this.update());
+    setInterval(() => this.update(), UPDATE_MS);
   }
 
   /** Lists the matches, and reports whether it was left to finish. */
@@ -50,16 +67,29 @@ export class Search {
     this.running = new AbortController();
     const { signal } = this.running;
     this.viewport.disconnect();
-    const rows = await this.rows(signal).catch((error) => {
-      if (mayPass(error)) setTimeout(() => signal.aborted || this.run(), RETRY_SECONDS * 1000);
-      return [note(plainly(error))];
-    });
-    if (!signal.aborted) this.results.replaceChildren(...rows);
+    this.made.clear();
+    await fillList(this.results, () => this.rows(signal), signal);
     return !signal.aborted;
   }
 
+  /** Finds the series that have been written since. If that fails, the list stays as it is. */
+  private async update(): Promise<void> {
+    const { signal } = this.running;
+    if (document.hidden || !this.results.checkVisibility()) return;
+    const rows = await this.rows(signal).catch(() => undefined);
+    if (!rows || signal.aborted) return;
+    setChildren(this.results, rows);
+    for (const row of rows) this.updates.get(row)?.();
+  }
+
+  private kept(key: unknown[], make: () => HTMLElement): HTMLElement {
+    const text = JSON.stringify(key);
+    if (!this.made.has(text)) this.made.set(text, make());
+    return this.made.get(text)!;
+  }
+
   private holdsSelector(): boolean {
-    return this.input.value.includes("{");
+    return isSelector(this.input.value);
   }
 
   private async rows(signal: AbortSignal): Promise<HTMLElement[]> {
@@ -76,17 +106,22 @@ export class Search {
       for (const name of found[i]!) selectors.set(name, [...(selectors.get(name) ?? []), selectorFor(name, reading)]);
     }
     const names = ranked(selectors.keys(), text);
-    const rows = names.slice(0, MAX_ROWS).map((name) => this.nameRow(name, selectors.get(name)!));
+    const rows = names
+      .slice(0, MAX_ROWS)
+      .map((name) => this.kept([name, selectors.get(name)], () => this.nameRow(name, selectors.get(name)!)));
     return withEnding(rows, names.length > MAX_ROWS);
   }
 
   private nameRow(name: string, selectors: string[]): HTMLElement {
     const list = element("div", { className: "unfolded", hidden: true });
-    const unfold = button("›", `List the series of ${name}`, async () => {
+    const fill = () => {
+      const { signal } = this.running;
+      if (!list.hidden) fillList(list, () => this.seriesRows(selectors, signal), signal);
+    };
+    const unfold = button("›", `List the series of ${name}`, () => {
       list.hidden = !list.hidden;
       unfold.ariaExpanded = String(!list.hidden);
-      if (!list.hidden)
-        list.replaceChildren(...(await rowsOrError(() => this.seriesRows(selectors, this.running.signal))));
+      fill();
     });
     unfold.ariaExpanded = "false";
     const row = this.row(name, selectors.join("; "));
@@ -95,7 +130,12 @@ export class Search {
     row.lastElementChild!.before(count);
     this.uncounted.set(count, selectors);
     this.viewport.observe(count);
-    return element("div", {}, row, list);
+    const whole = element("div", {}, row, list);
+    this.updates.set(whole, () => {
+      this.viewport.observe(count);
+      fill();
+    });
+    return whole;
   }
 
   private async count(place: Element): Promise<void> {
@@ -107,10 +147,9 @@ export class Search {
   private async seriesRows(selectors: string[], signal: AbortSignal): Promise<HTMLElement[]> {
     const { series, truncated } = await listSeries(selectors, MAX_ROWS, signal);
     const names = shortNames(series);
-    return withEnding(
-      [...series.keys()].sort((a, b) => naturally(names[a]!, names[b]!)).map((i) => this.row(names[i]!, series[i]!)),
-      truncated,
-    );
+    const order = [...series.keys()].sort((a, b) => naturally(names[a]!, names[b]!));
+    const rowOf = (i: number) => this.kept([names[i], selectorOf(series[i]!)], () => this.row(names[i]!, series[i]!));
+    return withEnding(order.map(rowOf), truncated);
   }
 
   private row(text: string, what: string | Series): HTMLElement {
@@ -144,8 +183,4 @@ function note(text: string): HTMLElement {
 function withEnding(rows: HTMLElement[], truncated: boolean): HTMLElement[] {
   if (rows.length === 0) return [note("No series found.")];
   return truncated ? [...rows, note("There are more. Narrow the search.")] : rows;
-}
-
-function rowsOrError(rows: () => Promise<HTMLElement[]>): Promise<HTMLElement[]> {
-  return rows().catch((error) => [note(plainly(error))]);
 }

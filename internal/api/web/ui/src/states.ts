@@ -100,3 +100,9 @@ export function columnsOf(spans: Span[], range: Range, width: number): Span[][] 
   }
   return short.map((here, x) => (here.size > 0 ? [...here.values()] : long[x]!));
 }
+
+/** A column's spans from the top down, or just that of the state which is sought. */
+export function stackOf(column: Span[], sought?: string): Span[] {
+  const found = column.filter(({ state }) => state === sought);
+  return found.length > 0 ? found : column.toSorted((a, b) => (a.state < b.state ? -1 : 1));
+}

@@ -80,11 +80,11 @@ export function parseTime(text: string, zone: string, now: bigint): bigint {
   return t;
 }
 
-/** parseTime for what a person types, who means a year by 2010 and a day by 20240301, and never 1970 by 1709251200. */
+/** parseTime for what a person types, who means a year by 2010 and a day by 20240301, and never 1970 by 1200 or 1709251200. */
 export function parseTyped(text: string, zone: string, now: bigint): bigint {
   const [, year, month = "01", day = "01"] = /^((?:19|2[01])\d\d)(?:(\d\d)(\d\d))?$/.exec(text) ?? [];
   if (year && Number(month) <= 12) return parseTime(`${year}-${month}-${day}`, zone, now);
-  if (/^\d{6,17}$/.test(text)) {
+  if (text !== "0" && /^[+-]?\d{1,17}$/.test(text)) {
     throw new Error(`"${text}" would be nanoseconds after 1970 began. Write a time such as 2024-07-01 12:00`);
   }
   return parseTime(text, zone, now);

@@ -3,7 +3,7 @@ import { StateColors } from "./colors";
 import { button, element } from "./dom";
 import { Roving } from "./roving";
 import { naturally, type Series, selectorOf, shortNames } from "./series";
-import { columnsOf, type Span, type Timeline, totalsOf } from "./states";
+import { columnsOf, type Span, stackOf, type Timeline, totalsOf } from "./states";
 import { timePosition } from "./ticks";
 import { formatLength, formatTime, type Range } from "./time";
 
@@ -97,9 +97,19 @@ export class Timelines {
   align({ offsetLeft, clientWidth }: HTMLElement): void {
     this.root.style.setProperty("--left", `${offsetLeft}px`);
     this.root.style.setProperty("--width", `${clientWidth}px`);
+    this.fitTitles();
     if (clientWidth === this.width) return;
     this.width = clientWidth;
     this.paint();
+  }
+
+  /** If any title would be cut, each gets a line of its own. What tells it from the others may be anywhere in it. */
+  private fitTitles(): void {
+    const { scrollTop } = this.list;
+    this.list.classList.remove("stacked");
+    const isCut = ({ row: { firstElementChild: title } }: Lane) => title!.scrollWidth > title!.clientWidth;
+    this.list.classList.toggle("stacked", this.lanes.some(isCut));
+    this.list.scrollTop = scrollTop;
   }
 
   /** Carries the charts' cursor on through the lanes. */
@@ -113,8 +123,8 @@ export class Timelines {
     const label = element("span", { title: selectorOf(timeline) }, title);
     const row = element("div", { className: "lane" }, label, element("div", {}, canvas));
     const lane = { ...timeline, title, row, canvas, columns: [] };
-    canvas.onpointermove = (event) => this.read(placeUnder(event, lane) ?? this.chosen);
-    canvas.onpointerup = (event) => this.choose(placeUnder(event, lane));
+    canvas.onpointermove = (event) => this.read(this.placeUnder(event, lane) ?? this.chosen);
+    canvas.onpointerup = (event) => this.choose(this.placeUnder(event, lane));
     return lane;
   }
 
@@ -146,12 +156,10 @@ export class Timelines {
       lane.columns = columnsOf(lane.spans, this.range, this.width);
       const context = Object.assign(lane.canvas, { width: this.width, height: LANE_HEIGHT }).getContext("2d")!;
       for (const [x, column] of lane.columns.entries()) {
-        const all = column.map(({ state }) => state).sort();
-        const found = all.filter((state) => state === this.sought);
-        const states = found.length > 0 ? found : all;
+        const states = stackOf(column, this.sought).map(({ state }) => state);
         const stripes = ["#000", "#fff", "#000", "#fff", "#000", "#fff"];
         const colors = states.length > MOST_STACKED ? stripes : states.map((state) => this.colors.of(state));
-        context.globalAlpha = fading && found.length === 0 ? 0.15 : 1;
+        context.globalAlpha = fading && states[0] !== this.sought ? 0.15 : 1;
         const top = (i: number) => Math.round((i * LANE_HEIGHT) / colors.length);
         for (const [i, color] of colors.entries()) {
           context.fillStyle = color;
@@ -159,6 +167,19 @@ export class Timelines {
         }
       }
     }
+  }
+
+  /** The span that is drawn at a pointer. A finger finds the column of the shortest that is near. */
+  private placeUnder(event: PointerEvent, lane: Lane): Place | undefined {
+    const [x, reach] = [Math.floor(event.offsetX), event.pointerType === "touch" ? FINGER_REACH : 0];
+    const near = lane.columns.slice(Math.max(0, x - reach), x + reach + 1);
+    const [shortest] = near.flat().sort((a, b) => Number(a.held - b.held));
+    if (!shortest) return undefined;
+    const stack = stackOf(near.find((column) => column.includes(shortest))!, this.sought);
+    const span = stack[Math.floor((Math.max(0, event.offsetY) / LANE_HEIGHT) * stack.length)] ?? stack.at(-1)!;
+    const others = new Set(near.flat().map(({ state }) => state));
+    others.delete(span.state);
+    return { lane, span, others: [...others] };
   }
 
   private findAgain({ lane: oldLane, span: old }: Place): Place | undefined {
@@ -207,14 +228,6 @@ export class Timelines {
     const margin = (end - start + 1n) / 2n;
     this.zoom({ start: start - margin, end: end + margin });
   }
-}
-
-/** The shortest span that is drawn at a pointer. */
-function placeUnder(event: PointerEvent, lane: Lane): Place | undefined {
-  const [x, reach] = [Math.floor(event.offsetX), event.pointerType === "touch" ? FINGER_REACH : 0];
-  const near = lane.columns.slice(Math.max(0, x - reach), x + reach + 1).flat();
-  const [span] = near.sort((a, b) => Number(a.held - b.held));
-  return span && { lane, span, others: [...new Set(near.map(({ state }) => state))].slice(1) };
 }
 
 function describe({ lane, span, others = [] }: Place, range: Range, zone: string): string {

@@ -46,3 +46,9 @@ export function titleWith(text: string, { formula, where, against }: Options): s
   const devices = titleOf(text).split(" · ");
   return [formula + clauses, ...devices.filter((words) => words !== formula && words !== "{}")].join(" · ");
 }
+
+/** A name for a file of some selectors' points, in any script. */
+export function fileNameOf(text: string): string {
+  const words = titleOf(text).match(/[\p{L}\p{M}\p{N}_]+/gu) ?? ["chart"];
+  return [...words.join("-")].slice(0, 60).join("");
+}

@@ -5,6 +5,8 @@ import { hasProvider, returnFromProvider, visitProvider } from "./provider";
 const KEY = "shardline-token";
 let asking: Promise<boolean> | undefined;
 let failedVisit: string | undefined;
+/** Takes away all that was read with the token before. */
+let changed = () => {};
 
 export function currentToken(): string | null {
   return sessionStorage.getItem(KEY);
@@ -34,8 +36,9 @@ async function offerProvider(): Promise<void> {
   button.hidden = !(await hasProvider());
 }
 
-/** Sets up the buttons that sign in and out, which then call changed. */
-export function offerSignIn(changed: () => void): void {
+/** Sets up the buttons that sign in and out. onChange is called after those, and when a refused token has gone. */
+export function offerSignIn(onChange: () => void): void {
+  changed = onChange;
   byId("sign-out").hidden = !currentToken();
   byId("sign-out").onclick = () => {
     settle(undefined);
@@ -70,6 +73,7 @@ export function replaceToken(refused: string | null): Promise<boolean> {
       asking = undefined;
       settle(given);
       resolve(given !== undefined);
+      if (refused) changed();
     };
     dialog.showModal();
   });

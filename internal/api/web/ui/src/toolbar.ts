@@ -1,6 +1,6 @@
 // The controls above the panels. They show a view and ask for changes to it.
 import { now } from "./clock";
-import { button, byId, element } from "./dom";
+import { button, byId, cancelOnEscape, element } from "./dom";
 import { formatTime, formatUTC, parseRelative, parseTyped } from "./time";
 import { following, METHODS, type View } from "./view";
 
@@ -49,6 +49,7 @@ export class Toolbar {
       event.preventDefault();
       change({});
     };
+    for (const end of ["from", "to"] as const) cancelOnEscape(this[end], () => shownAs(current()[end], current().tz));
     byId("earlier").onclick = () => actions.move(-1n, -1n);
     byId("wider").onclick = () => actions.move(-1n, 1n);
     byId("later").onclick = () => actions.move(1n, 1n);

@@ -1,7 +1,7 @@
 // The fleet as a tree of two labels, such as sites and their turbines. A branch is read only when it is unfolded.
 import { fetchLabels, fetchValues } from "./api";
 import { button, byId, element, singleButton } from "./dom";
-import { plainly } from "./explain";
+import { fillList } from "./lists";
 import { Roving } from "./roving";
 import { matcher, naturally } from "./series";
 import type { Variables } from "./variables";
@@ -67,6 +67,7 @@ export class Tree {
   }
 
   refresh(): void {
+    this.running.abort();
     this.levels = undefined;
     this.list.replaceChildren();
     if (!byId("fleet").hidden) this.run();
@@ -84,8 +85,7 @@ export class Tree {
     this.running.abort();
     this.running = new AbortController();
     const { signal } = this.running;
-    const rows = await this.top(signal).catch(failure);
-    if (!signal.aborted) this.list.replaceChildren(...rows);
+    await fillList(this.list, () => this.top(signal), signal);
   }
 
   private async chooseLevels(signal: AbortSignal): Promise<Levels | undefined> {
@@ -128,7 +128,8 @@ export class Tree {
     const unfold = async (open: boolean) => {
       list.hidden = !open;
       toggle.ariaExpanded = String(open);
-      list.replaceChildren(...(open ? await this.leaves(levels, value, signal).catch(failure) : []));
+      list.replaceChildren();
+      if (open) await fillList(list, () => this.leaves(levels, value, signal), signal);
     };
     const flip = () => unfold(Boolean(list.hidden));
     const toggle = button("›", `Unfold ${name}`, flip);
@@ -185,5 +186,3 @@ function paged(values: string[], truncated: boolean, rowOf: (value: string) => H
   });
   return [...rows, more];
 }
-
-const failure = (error: unknown) => [element("p", {}, plainly(error))];

@@ -79,3 +79,6 @@ export function ranked(names: Iterable<string>, text: string): string[] {
   const rank = (name: string) => tests.findIndex((test) => words.some((word) => test(name, word)));
   return [...names].sort((a, b) => rank(a) - rank(b) || naturally(a, b));
 }
+
+/** Whether a search is a selector, or the start of one. Other braces are part of a name, as in Power {avg}. */
+export const isSelector = (text: string) => /{\s*($|[}"'`]|\w+\s*[=!])/.test(text);

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Answer, parseRefusal, type Question } from "../src/api";
 import { toCSV } from "../src/csv";
+import { linesToDraw } from "../src/drawing";
 import { traceOf } from "../src/gaps";
 import { findOutages, longestUsual } from "../src/outages";
 import { askTogether } from "../src/refresh";
@@ -83,6 +84,13 @@ test("a line breaks at an outage, whose edges are drawn though they were not pic
   const trace = traceOf(sampled, findOutages(sampled, longestUsual(sampled)));
   assert.deepEqual([...trace.v], [0, 2, 4, 50, 51, 53]);
   assert.deepEqual([...trace.breaks], [2]);
+});
+
+test("the CSV has the edges of gaps, as the tooltip does", () => {
+  const lines = [line([0, 1, 2, 3, 4, 50, 51, 52, 53], [0, 2, 51, 53], 5)];
+  const answer = { lines, asked: { start: 0n, end: 54n } } as Answer;
+  const drawn = linesToDraw(answer, parseView("gaps=5ns"), { edges: new Map(), lacks: [] });
+  assert.deepEqual([...drawn.lines[0]!.v], [0, 2, 4, 50, 51, 53]);
 });
 
 test("a slow sensor's usual pace is no outage, unless the user names a length", () => {

@@ -1,0 +1,14 @@
+// The side bar's lists, which mend themselves after an outage.
+import { mayPass, RETRY_SECONDS } from "./api";
+import { element, setChildren } from "./dom";
+import { plainly } from "./explain";
+
+/** Fills a list with rows. If they cannot be read it says why, and tries again while that may help. */
+export async function fillList(list: HTMLElement, read: () => Promise<HTMLElement[]>, signal: AbortSignal) {
+  const rows = await read().catch((error) => {
+    const again = () => !signal.aborted && list.isConnected && !list.hidden && fillList(list, read, signal);
+    if (mayPass(error)) setTimeout(again, RETRY_SECONDS * 1000);
+    return [element("p", {}, plainly(error))];
+  });
+  if (!signal.aborted) setChildren(list, rows);
+}
