@@ -46,5 +46,5 @@ The gain comes from fewer points. Recipes need the same answers in every run, he
 ## Left open
 
 - A condition that is seldom true leaves a line with few points. The page then looks far around the range for its pace, which for a formula is a scan. If a chart listed where a derived value stops holding, it would need no pace, and would break even where the condition is false for under five periods.
-- Timelines take no formula and no `hold`, and are not in the CSV.
+- Timelines take no formula, and are not in the CSV.
 - A curve has no scatter of raw points, and no band.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/api/web"
 	"github.com/shardline/shardline/internal/node/local"
 	"github.com/shardline/shardline/internal/tools/bench"
@@ -18,13 +19,13 @@ import (
 const demoSlice = 12 * time.Hour
 
 var demoPanels = []web.Panel{
-	{Text: "power{turbine=$turbine}", Unit: "kW", States: "mode{turbine=$turbine}; alarm{turbine=$turbine}"},
-	{Text: "power", Name: "Power curves in normal running", Unit: "kW", Formula: "power", Where: "mode = 'RUN'", Against: "wind_speed"},
+	{Text: "power{turbine=$turbine}", States: "mode{turbine=$turbine}; alarm{turbine=$turbine}"},
+	{Text: "power", Name: "Power curves in normal running", Formula: "power", Where: "mode = 'RUN'", Against: "wind_speed"},
 	{
 		Text: "{turbine=$turbine}", Name: "The bearing's rise, against the fleet", Unit: "K",
 		Formula: "bearing_temp - ambient_temp", Where: "running = 1", Band: `{turbine!=""}`,
 	},
-	{Text: `vibration{site="north"}`, Unit: "g", States: `mode{site="north"}`},
+	{Text: `vibration{site="north"}`, States: `mode{site="north"}`},
 }
 
 type demoCommand struct {
@@ -68,6 +69,10 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer target.Close()
+	node := admin.Client{URL: target.Local.URLs()[0]}
+	if _, err := node.ChangeFields(ctx, demo.Fields()); err != nil {
+		return fmt.Errorf("store the fields' holds and units: %w", err)
+	}
 
 	farms, points := demo.New(c.Turbines, start), int64(0)
 	progress := bench.ProgressBar(fmt.Sprintf("Loading %s of %d turbines", c.History, c.Turbines))
@@ -89,7 +94,7 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	if c.Until.IsZero() {
 		view.From, view.To, view.Live = "now-6h", "now", 5*time.Second
 	}
-	fmt.Printf("Loaded %.1f million points.\n\nOpen %s\n\nPress Ctrl-C to stop.\n", float64(points)/1e6, web.Link(target.Local.URLs()[0], view))
+	fmt.Printf("Loaded %.1f million points.\n\nOpen %s\n\nPress Ctrl-C to stop.\n", float64(points)/1e6, web.Link(node.URL, view))
 	if c.Until.IsZero() {
 		keepUp(ctx, farms, end, target.WriteBulk)
 	}

@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** "a field with numbers and text has a timeline of each" in `misleading.test.ts`, seen to fail. It covers spans and windows.
 
-**Cost.** An old number holds for ever, so it keeps its timeline beside the text until it is deleted. Both [count against the limit, and in the key](page_states_refuse_fleet_of_both_kinds.md).
+**Since then** each kind ends the other, and [they share one timeline](page_states_refuse_fleet_of_both_kinds.md).

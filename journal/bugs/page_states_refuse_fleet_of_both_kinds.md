@@ -1,6 +1,6 @@
 # The page's States counts a field with numbers and text twice
 
-State: open
+State: fixed
 
 **Found by** a tester of fixes, a model, in Chromium.
 
@@ -9,6 +9,6 @@ For one device, whose mode was 1 for 10 minutes of the hour, the key gave 1h 10m
 
 **Cause.** The fix of [page_states_hide_text](page_states_hide_text.md) gives each kind a timeline, and both count against the limit. The key has one entry for the number 1 and the text "1", and the old text holds for ever.
 
-**Fix.** None. It was found too late for one to be tried in 0.6.1. That fix stays, since its bug was worse: states such as `FAULT` were hidden, with no warning.
+**Fix.** Each kind now ends the other, so a field of a device has one timeline, which counts once. The key quotes a text that could be taken for a number.
 
-**Tests.** The page's "a fleet that once sent a state as text keeps its timelines" and "the key keeps a number apart from the same text" are expected to fail.
+**Tests.** The page's "a fleet that once sent a state as text keeps its timelines" and "the key keeps a number apart from the same text".

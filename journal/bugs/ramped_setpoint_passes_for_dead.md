@@ -1,6 +1,6 @@
 # The page takes a ramped setpoint for a dead sensor
 
-State: open
+State: fixed
 
 **Found by** a tester of the page's fixes, a model.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** Those are the very points of a sensor that died after ten readings, whose last value must feed no formula.
 
-**Fix.** None is possible from the points. A rule that lets a short, even ramp hold was weighed. It would draw false values for such a sensor, whereas now the page leaves out true ones, and shows the limit that does it.
+The same guess drew 9,738 of 267,840 points of `power - setpoint`, 1,350 of 172,072 where `status = 100`, and five hours of a dead ambient sensor.
 
-**Tests.** The page's "a setpoint that was ramped goes on holding" is expected to fail.
+**Fix.** None is possible from the points, so the guess is deleted. The page [takes the stored hold, or asks](../holds-on-the-page.md).
+
+**Tests.** The page's `asking.test.ts` and `holds.test.ts`.

@@ -11,7 +11,7 @@ const MOST_NAMED = 5;
 export async function fetchKnown(answer: Answer, series: Question["series"], signal: AbortSignal): Promise<Line[]> {
   if (!answer.bins) return [...answer.lines, ...(answer.ended ?? [])];
   const { asked, snapshot } = answer;
-  const question = { series, ...asked, snapshot, method: "m4", points: 1, neighbours: true };
+  const question = { series, ...asked, snapshot, method: "m4", points: 1, neighbours: !answer.doubt };
   return fetchKnown(await fetchWholeChart(question, signal), series, signal);
 }
 

@@ -1,7 +1,9 @@
 // The node's HTTP API.
 import { dateOf, now, setClock } from "./clock";
 import { type Chart, COMPACT_TYPE, describe, readChart } from "./compact";
+import type { Hold } from "./holds";
 import { type Line, type Series, selectorOf } from "./series";
+import type { Doubt } from "./subject";
 import { parseTime, type Range } from "./time";
 import { currentToken, replaceToken } from "./token";
 
@@ -22,6 +24,9 @@ export interface Bins {
   of: string;
   width: number;
 }
+
+/** Bins that have the same points, with just one on each side of zero. */
+export const wholeOf = ({ of }: Bins): Bins => ({ of, width: Number.MAX_VALUE });
 
 export interface Question {
   /** Selectors, exact series or formulas. */
@@ -53,8 +58,9 @@ export interface Answer extends Chart {
   ended?: Line[];
   /** What its lines were worked out by. They cannot be asked for by name. */
   formulas?: Derived[];
-  /** The longest that each input was let hold, or 0 for no limit. */
-  holds?: Map<string, bigint>;
+  /** Those of a formula's or a curve's inputs, and what is left out for want of one. */
+  holds?: Hold[];
+  doubt?: Doubt;
   /** Set if its lines are curves, with the limit of the bins' field. */
   bins?: Bins;
   hold?: string;
@@ -111,8 +117,7 @@ export type Figures = Record<(typeof FIGURES)[number] | "count", number>;
 /** The figures of all raw points in the range that was asked for, by selector. Those of a curve are of the points in its bins. */
 export async function fetchFigures(series: Question["series"], answer: Answer, signal: AbortSignal) {
   const { asked, snapshot, hold } = answer;
-  // This makes one bin on each side of zero.
-  const bins = answer.bins && { of: answer.bins.of, width: Number.MAX_VALUE };
+  const bins = answer.bins && wholeOf(answer.bins);
   const request = { series, ...asked, snapshot, bins, hold, functions: [...FIGURES, "count"] };
   const { rows } = await fetchTable<FigureLists>("aggregate", request, signal);
   // An exact series comes even if it has no points.
@@ -209,11 +214,8 @@ export async function callJSON<T>(
   return JSON.parse(new TextDecoder().decode((await send(path, signal, body && JSON.stringify(body), method)).body));
 }
 
-/** How often a request is sent while nodes of an earlier release refuse it. A balancer may pick another each time. */
-const TRIES_IN_UPGRADE = 16;
-
 async function send(path: string, signal: AbortSignal, question?: string, method = "POST") {
-  for (let tries = 1; ; tries++) {
+  for (;;) {
     const token = currentToken();
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
     if (question) {
@@ -238,11 +240,7 @@ async function send(path: string, signal: AbortSignal, question?: string, method
     }
     if (response.ok) return { body, headers: response.headers, millis: performance.now() - began };
     if (response.status === 401 && (await replaceToken(token))) continue;
-    const refusal = parseRefusal(response.status, new TextDecoder().decode(body));
-    if (response.status !== 400 || !refusal.message.endsWith('unknown field "holds"')) throw refusal;
-    if (tries >= TRIES_IN_UPGRADE) {
-      throw new Refusal("bad_request", "The node runs an earlier release than this page. Load the page again.");
-    }
+    throw parseRefusal(response.status, new TextDecoder().decode(body));
   }
 }
 

@@ -1,4 +1,5 @@
 // A series keeps its colour for as long as the page is open, in every panel where no other series has it.
+import { UNKNOWN } from "./states";
 
 const PALETTE = ["#3b82f6", "#f97316", "#10b981", "#e5486d", "#8b5cf6", "#d4a106", "#06b6d4", "#84a82b"];
 /** By selector. */
@@ -67,7 +68,8 @@ const NEUTRAL = ["#2563eb", "#f97316", "#8b5cf6", "#eab308", "#22c3e6", "#d946ef
 
 /** The colours of one panel's states. No two share one, and a state has the same in all panels unless it is taken. */
 export class StateColors {
-  private readonly own = new Map<string, string>();
+  /** The unknown is faint, on light and dark alike. */
+  private readonly own = new Map([[UNKNOWN, "#8490a526"]]);
 
   of(state: string): string {
     if (!this.own.has(state)) {

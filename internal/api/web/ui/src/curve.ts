@@ -58,8 +58,8 @@ const edgesOf = (place: bigint, bins: Bins) => [place - BIN / 2n, place + BIN / 
 
 export const binName = (place: bigint, bins: Bins) => edgesOf(place, bins).join(" to ");
 
-/** The field's name is under the middle tick. */
-export function binTicks(range: Range, bins: Bins, count: number): Tick[] {
+/** The title is under the middle tick. */
+export function binTicks(range: Range, bins: Bins, title: string, count: number): Tick[] {
   return new ValueScale(valueAt(range.start, bins), valueAt(range.end, bins))
     .ticks(count)
     .filter(({ label }) => Number.isFinite(Number(label)))
@@ -68,7 +68,7 @@ export function binTicks(range: Range, bins: Bins, count: number): Tick[] {
       at: timePosition(BigInt(Math.round((Number(label) / bins.width) * Number(BIN))), range),
     }))
     .filter(({ at }) => at >= 0 && at <= 1)
-    .map(({ at, label }, i, all) => ({ at, label: i === all.length >> 1 ? `${label}\n${bins.of}` : label }));
+    .map(({ at, label }, i, all) => ({ at, label: i === all.length >> 1 ? `${label}\n${title}` : label }));
 }
 
 export const curveLayout = (bins: Bins): Layout => ({

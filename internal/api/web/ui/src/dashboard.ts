@@ -6,11 +6,13 @@ import { dateOf, now } from "./clock";
 import { exactDevice, exactSelector, extentOf, suggestPanels } from "./discover";
 import { byId, setChildren } from "./dom";
 import { plainly } from "./explain";
+import { fetchStoredFields, type StoredFields } from "./fields";
+import { withLimits } from "./holds";
 import { openLibrary } from "./library";
 import { openOptions } from "./options";
 import { Panel, type PanelActions } from "./panel";
 import { Pickers } from "./pickers";
-import { about, fetchBest, questionFor } from "./questions";
+import { fetchAnswer, questionFor } from "./questions";
 import { askTogether } from "./refresh";
 import { fetchBoard, viewOf } from "./saved";
 import { Search } from "./search";
@@ -27,6 +29,8 @@ import { formatView, type PanelView, parseView, pinned, resolve, type View } fro
 
 /** Marks an entry of the history that has become the same as the one before it. The next step takes its place. */
 const UNDONE = "undone";
+/** A live view reads the stored holds and units this often. */
+const FIELDS_MS = 60_000;
 
 export class Dashboard {
   private view = parseView("");
@@ -37,6 +41,7 @@ export class Dashboard {
   private nextRefresh = 0;
   /** The timer of the last action that failed for a reason that may pass. */
   private nextAttempt = 0;
+  private fields?: { stored: Promise<StoredFields>; askedAt: number };
   private overdue?: () => void;
   /** How often it has looked in vain for something to show. */
   private suggestions = 0;
@@ -77,6 +82,11 @@ export class Dashboard {
   private readonly panelActions: PanelActions = {
     edit: (panel, text) => this.edit(panel, { text }),
     openOptions: (panel) => this.openOptions(panel),
+    keepHolds: (panel, kept) => {
+      const own = this.view.panels[this.panels.indexOf(panel)];
+      if (own && kept.size > 0) this.edit(panel, { text: own.text, hold: withLimits(own.hold ?? "", kept) });
+      else this.change({});
+    },
     remember: (how) => {
       if (how === "step") visit(formatView(this.view));
       else history.replaceState(how === "undo" ? UNDONE : history.state, "", formatView(this.view));
@@ -316,6 +326,22 @@ export class Dashboard {
     this.load("loading");
   }
 
+  /** Only what uses a hold waits for these, or fails with them. */
+  private storedFields(afresh: boolean): Promise<StoredFields> {
+    if (!afresh && this.fields && performance.now() < this.fields.askedAt + FIELDS_MS) return this.fields.stored;
+    const fields = { stored: fetchStoredFields(), askedAt: performance.now() };
+    this.fields = fields;
+    fields.stored.then(
+      (stored) => {
+        if (this.fields === fields) for (const panel of this.panels) panel.takeUnits(stored);
+      },
+      () => {
+        if (this.fields === fields) this.fields = undefined;
+      },
+    );
+    return fields.stored;
+  }
+
   /** Cancels whatever is under way, and charts every panel on a fresh snapshot. */
   private async load(state: "loading" | "refreshing"): Promise<void> {
     const { view, panels } = this;
@@ -331,12 +357,12 @@ export class Dashboard {
       return notify(plainly(error));
     }
     for (const panel of panels) panel.wait(state);
+    const fields = this.storedFields(state === "loading");
     const questions = panels.map(() => questionFor(view, range));
     // A mistake in one panel's options must fail only that panel.
-    const answers = askTogether(questions, async (shared, i) => {
+    const answers = askTogether(questions, (shared, i) => {
       const { filled, options, held } = panels[i]!;
-      const { question, holds } = await about(filled, options, shared, range, signal);
-      return { ...(await fetchBest(question, range, signal, view.live ? held : undefined)), holds };
+      return fetchAnswer({ filled, options, held: view.live ? held : undefined }, shared, fields, range, signal);
     });
     const progress: Progress = { shown: 0, failed: 0, retries: false };
     let denial: unknown;
@@ -348,7 +374,7 @@ export class Dashboard {
       let annotated: Promise<void> | undefined;
       try {
         const answer = await answers[i]!;
-        const around = await fetchSurroundings(answer, panel.filled, panel.options, view, signal);
+        const around = await fetchSurroundings(answer, panel.filled, panel.options, fields, view, signal);
         for (const { error } of around.lacks) noteRetry(error);
         if (signal.aborted) return;
         this.range = answer.asked;

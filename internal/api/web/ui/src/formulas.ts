@@ -21,12 +21,6 @@ export class Mistake extends Error {
   }
 }
 
-/** The longest that each input's value holds, by name. 0 is no limit. */
-export type Holds = Map<string, bigint>;
-
-/** An input's limit as a request has it. */
-export const holdOf = (holds: Holds, name: string) => (holds.get(name) ? `${holds.get(name)}ns` : undefined);
-
 export function bindingsOf({ with: text = "" }: Options): Map<string, string> {
   const pairs = splitSelectors(text).map((part): [string, string] => {
     const [, name, selector] = /^(\w+)\s*=\s*(\S.*)$/s.exec(part) ?? [];
@@ -42,7 +36,7 @@ export function describeBindings({ formula, with: text = "" }: Options): string 
 }
 
 /** What to ask for: the selectors, or the formula for the devices of each. */
-export function itemsFor(selectors: string[], options: Options, limits: Holds = new Map()): (string | Derived)[] {
+export function itemsFor(selectors: string[], options: Options, limits: Derived["holds"] = {}): (string | Derived)[] {
   const { formula: expr, where } = options;
   if (!expr) {
     if (where) throw new Mistake("where", where, "A condition needs a formula, which may be just a field's name.");
@@ -50,7 +44,7 @@ export function itemsFor(selectors: string[], options: Options, limits: Holds = 
   }
   refuseCarets(options);
   const inputs = [...inputsOf({ formula: expr, where }).keys()];
-  const holds = Object.fromEntries(inputs.map((input) => [input, holdOf(limits, input)]));
+  const holds = Object.fromEntries(inputs.map((input) => [input, limits[input]]));
   const shared = { expr, where: where || undefined, with: Object.fromEntries(bindingsOf(options)), holds };
   const name = [...expr].slice(0, 200).join("");
   return selectors.map((devices) => ({ name, devices: orAll(devices), ...shared }));

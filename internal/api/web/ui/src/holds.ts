@@ -1,28 +1,52 @@
-// How long each input of a formula or a curve counts: as the panel's Hold says, or else by its own pace.
-import type { Answer } from "./api";
-import { bindingsOf, type Holds, inputsOf, Mistake } from "./formulas";
-import { fetchSample, longestSilence, type Moment } from "./sensors";
-import { QUOTED, selector, splitSelectors } from "./series";
-import { roundStep } from "./ticks";
-import { clamp, floorTo, formatLength, parseDuration, type Range } from "./time";
+// How long the values that a panel uses hold: as its Hold says, or else as the cluster has stored. Points never tell.
+// With neither, a state lasts until the next, and a number counts only at its own time, which is right under any hold.
+import type { StoredFields } from "./fields";
+import { inputsOf, Mistake } from "./formulas";
+import { labelText, QUOTED, splitSelectors } from "./series";
+import { formatLength, parseDuration } from "./time";
 import { unquoted } from "./titles";
-import { matchersOnLabels } from "./variables";
 import type { Options } from "./view";
 
-const NO_LIMIT = 0n;
+export type Limit = bigint | "forever";
+
+export interface Hold {
+  /** As the panel calls it. */
+  name: string;
+  /** Its stored name, which differs for a name of With. */
+  field: string;
+  /** Text, or a timeline. */
+  isState: boolean;
+  /** By the panel's Hold. */
+  given?: Limit;
+  stored?: Limit;
+}
+
+export function parseLimit(text: string): Limit {
+  if (text === "forever" || text === "none") return "forever";
+  const length = parseDuration(text);
+  if (length === 0n) throw new Error("Write a time above 0, or forever.");
+  return length;
+}
+
+/** Writes a limit exactly. */
+export function formatLimit(limit: Limit): string {
+  if (limit === "forever") return limit;
+  const short = formatLength(limit).replaceAll(" ", "");
+  return parseDuration(short) === limit ? short : `${limit}ns`;
+}
+
 const PART = new RegExp(`^(?:(${QUOTED}|[^\\s=]+)\\s*=\\s*)?(.*)$`, "s");
 
-/** Reads a Hold such as "5m; setpoint = none". The limit that has no name is under "". */
-export function givenHolds(options: Options): Holds {
+/** Reads a Hold such as "5m; setpoint = forever". The limit that has no name is under "". */
+export function givenHolds(options: Options): Map<string, Limit> {
   const { hold = "" } = options;
   const inputs = inputsOf(options);
-  const read = (part: string): [string, bigint] => {
-    const [, written = "", length = ""] = PART.exec(part)!;
+  const mayHaveTimelines = options.states || inputs.size === 0;
+  const read = (part: string): [string, Limit] => {
+    const [, written = "", limit = ""] = PART.exec(part)!;
     const name = unquoted(written);
-    if (name && !inputs.has(name)) throw new Error(`${written} is no input of this panel.`);
-    if (length === "none") return [name, NO_LIMIT];
-    if (parseDuration(length) === 0n) throw new Error("Write a time above 0, or none for no limit.");
-    return [name, parseDuration(length)];
+    if (name && !inputs.has(name) && !mayHaveTimelines) throw new Error(`${written} is no input of this panel.`);
+    return [name, parseLimit(limit)];
   };
   try {
     return new Map(splitSelectors(hold).map(read));
@@ -31,35 +55,53 @@ export function givenHolds(options: Options): Holds {
   }
 }
 
-/** The limits for the devices of some selectors. They belong to the snapshot and the range of the moment that it returns. */
-export async function learnHolds(text: string, options: Options, when: Moment, range: Range, signal: AbortSignal) {
-  const [given, bound] = [givenHolds(options), bindingsOf(options)];
-  let first: Promise<Answer> | undefined;
-  const pinned = async (): Promise<Moment> => {
-    const answer = await first;
-    return answer ? { ...answer.asked, snapshot: answer.snapshot } : when;
-  };
-  const silenceOf = async (name: string, isOperand: boolean) => {
-    const own = splitSelectors(text).map((devices) => selector(name, matchersOnLabels(devices)));
-    const sample = pinned().then((at) => fetchSample(bound.has(name) ? [bound.get(name)!] : own, at, range, signal));
-    first ??= sample;
-    return longestSilence(await sample, isOperand, signal);
-  };
-  const limits = [...inputsOf(options)].map(async ([name, use]): Promise<[string, bigint]> => {
-    const stated = given.get(name) ?? { text: NO_LIMIT, operand: given.get(""), condition: undefined }[use];
-    if (stated !== undefined) return [name, stated];
-    const silence = await silenceOf(name, use === "operand");
-    return [name, silence ? (given.get("") ?? rounded(silence)) : NO_LIMIT];
+/** A panel's Hold with more limits, by name. */
+export function withLimits(hold: string, limits: Map<string, Limit>): string {
+  const parts = [...limits].map(([name, limit]) => `${labelText(name)} = ${formatLimit(limit)}`);
+  return [hold.trim(), ...parts].filter(Boolean).join("; ");
+}
+
+/** Those of a formula's or a curve's inputs. bound has the field of each name of With. */
+export function inputHolds(options: Options, bound: Map<string, string>, fields: StoredFields): Hold[] {
+  const given = givenHolds(options);
+  const unnamed = given.get("");
+  return [...inputsOf(options)].map(([name, use]) => {
+    const field = bound.get(name) ?? name;
+    // A time with no name is meant for sensors, and a condition may be about a mode.
+    const covered = use === "operand" || unnamed === "forever";
+    const limit = given.get(name) ?? (covered ? unnamed : undefined);
+    return { name, field, isState: use === "text", given: limit, stored: fields.get(field)?.hold };
   });
-  return { holds: new Map(await Promise.all(limits)), moment: await pinned() };
 }
 
-function rounded(length: bigint): bigint {
-  const step = roundStep(length / 10n);
-  return clamp(floorTo(length + step - 1n, step));
+/** That of a field's timelines. A limit with no name is for them only if the panel has no inputs. */
+export function timelineHold(name: string, options: Options, fields: StoredFields): Hold {
+  const given = givenHolds(options);
+  const unnamed = inputsOf(options).size === 0 ? given.get("") : undefined;
+  return { name, field: name, isState: true, given: given.get(name) ?? unnamed, stored: fields.get(name)?.hold };
 }
 
-export function describeHolds(holds: Holds): string {
-  const limits = [...holds].map(([name, hold]) => `${name} ${hold ? `for ${formatLength(hold)}` : "without limit"}`);
-  return `Last values hold: ${limits.join(", ")}`;
+export const isUnknown = ({ given, stored }: Hold) => given === undefined && stored === undefined;
+
+/** The numbers that count only at their own time. */
+export const inDoubt = (holds: Hold[]) => holds.filter((hold) => isUnknown(hold) && !hold.isState);
+
+/** A hold as a request states it. The cluster applies a stored one by itself, and has no limit where there is none. */
+export function stated({ given, stored }: Hold): string | undefined {
+  return given === undefined || (given === "forever" && stored === undefined) ? undefined : formatLimit(given);
+}
+
+/** A request's holds by name, in which some count only at their own time. */
+export function requested(holds: Hold[], instants = inDoubt(holds)): Record<string, string | undefined> {
+  return Object.fromEntries(holds.map((hold) => [hold.name, instants.includes(hold) ? "1ns" : stated(hold)]));
+}
+
+/** Words the limits that are known. */
+export function describeHolds(holds: Hold[]): string {
+  const limits = holds.flatMap(({ name, given, stored }) => {
+    const limit = given ?? stored;
+    if (limit === undefined) return [];
+    return `${name} ${limit === "forever" ? "without limit" : `for ${formatLength(limit)}`}${given ? " in this panel" : ""}`;
+  });
+  return limits.length > 0 ? `Last values hold: ${limits.join(", ")}.` : "";
 }

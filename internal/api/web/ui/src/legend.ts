@@ -6,6 +6,7 @@ import type { Trace } from "./gaps";
 import { briefValue } from "./hover";
 import { Roving } from "./roving";
 import { naturally, type Series, selectorOf, shortNames } from "./series";
+import { withUnit } from "./units";
 
 /** Larger legends do not follow the mouse. */
 const MOST_POINTED = 24;
@@ -30,6 +31,7 @@ export class Legend {
   /** These are in the order of the panel's lines. */
   names: string[] = [];
   private keys: string[] = [];
+  private units: string[] = [];
   /** A series keeps its row, and so the focus, while others come and go. */
   private rows: HTMLElement[] = [];
   private traces: Trace[] = [];
@@ -72,15 +74,15 @@ export class Legend {
     this.sort();
   }
 
-  /** axes has the place of each series' scale, and only is the selector of one that is singled out. */
-  show(all: Series[], traces: Trace[], axes: number[], only: string | undefined): void {
+  /** axes has the place of each series' scale, only is the selector of one that is singled out, and units follow the names. */
+  show(all: Series[], traces: Trace[], axes: number[], only: string | undefined, units: string[]): void {
     const keys = all.map(selectorOf);
-    if (keys.join() !== this.keys.join()) {
+    if (keys.join() !== this.keys.join() || units.join() !== this.units.join()) {
       const old = new Map(this.keys.map((key, i) => [key, this.rows[i]!]));
-      [this.keys, this.names] = [keys, shortNames(all)];
+      [this.keys, this.names, this.units] = [keys, shortNames(all), units];
       this.rows = all.map((series, i) => old.get(keys[i]!) ?? this.row(series));
       for (const [i, row] of this.rows.entries())
-        row.querySelector("span")!.replaceChildren(...wrappable(this.names[i]!));
+        row.querySelector("span")!.replaceChildren(...wrappable(withUnit(this.names[i]!, units[i])));
     }
     this.reveal ||= only !== this.only;
     [this.traces, this.only] = [traces, only];

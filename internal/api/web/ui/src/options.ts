@@ -17,7 +17,7 @@ const EXAMPLES: Required<Options> = {
   formula: "bearing_temp - ambient_temp",
   where: "mode = 'RUN'",
   with: 'air = air_temp{mast="M1"}',
-  hold: "By each sensor's pace",
+  hold: "As stored",
   states: 'mode{turbine="T7"}',
   band: 'power{site="north"}',
   against: "Time",

@@ -8,16 +8,16 @@ import { type Rhythm, rhythmOf, steady } from "./rhythm";
 import { type Line, selectorOf } from "./series";
 import { clamp, type Range } from "./time";
 
-export const ENOUGH_POINTS = 40;
+const ENOUGH_POINTS = 40;
 /** Enough to tell a steady sensor from one that reports at random. */
-export const PICKS = 256;
+const PICKS = 256;
 /** Each look reaches this many times as far from the range as what is known of the line. */
 const WIDENING = 8n;
 const LOOKS = 3;
 /** A look lists the gaps that are longer than one part in this many of its range. */
-export const GAP_SHARE = 1000n;
+const GAP_SHARE = 1000n;
 /** So many lines may each have that many gaps in one answer. */
-export const LINES_IN_LOOK = 200;
+const LINES_IN_LOOK = 200;
 
 interface Pace extends Rhythm {
   /** The longest usual interval. */
@@ -28,7 +28,7 @@ interface Pace extends Rhythm {
 export type Paces = Map<string, Pace>;
 
 /** The longest usual interval of a line in a part of its range. */
-export function usualIn(line: Line, range: Range): number {
+function usualIn(line: Line, range: Range): number {
   const { t } = line.gaps;
   return steady(line).reduce((usual, isSteady, i) => {
     const [from, to] = [t[2 * i]!, t[2 * i + 1]!];

@@ -1,6 +1,7 @@
 // A panel: its selectors, its chart or the reason that it has none, its legend and its cost.
 import { describeAbsent, fetchKnown } from "./absent";
 import { type Answer, type Bins, type Figures, fetchSeries } from "./api";
+import { type Holding, HoldNotes } from "./asking";
 import { type Band, outlineOf } from "./band";
 import { Colors } from "./colors";
 import { csvFile, formatValue } from "./csv";
@@ -9,9 +10,10 @@ import { button, cancelOnEscape, download, element, singleButton, wrappable } fr
 import { curvesToDraw, linesToDraw } from "./drawing";
 import { explain, plainly } from "./explain";
 import { bands, missingParts, report } from "./failure";
+import type { StoredFields } from "./fields";
 import { describeBindings, located, Mistake, misspelt } from "./formulas";
 import { isBlank, type Trace } from "./gaps";
-import { describeHolds } from "./holds";
+import type { Limit } from "./holds";
 import { briefTime, briefValue } from "./hover";
 import { Legend } from "./legend";
 import { fetchAllFigures } from "./parts";
@@ -23,6 +25,7 @@ import { describeUnshownText, type Surroundings } from "./surroundings";
 import { formatLength, formatTime, type Range } from "./time";
 import { Timelines } from "./timelines";
 import { fileNameOf, titleOf, titleWith } from "./titles";
+import { unitsOf, withUnit } from "./units";
 import { METHODS, type Options, type PanelView, type View } from "./view";
 
 const NOTHING = { t: new BigInt64Array(), v: new Float64Array(), enters: undefined, leaves: undefined };
@@ -32,6 +35,8 @@ export type Remembering = "step" | "amend" | "undo";
 export interface PanelActions {
   edit(panel: Panel, text: string): void;
   openOptions(panel: Panel): void;
+  /** Shows the panel again with new holds. Those that the cluster has not stored go into its Hold. */
+  keepHolds(panel: Panel, kept: Map<string, Limit>): void;
   /** Writes the panels' settings to the link: as a step that Back undoes, as a part of the last step, or to undo that. */
   remember(how: Remembering): void;
   open(panel: Panel, line: Series): void;
@@ -41,7 +46,7 @@ export interface PanelActions {
 }
 
 /** What a panel draws beside its lines. */
-type Extras = Pick<Surroundings, "band" | "timelines"> & Pick<Answer, "bins" | "holds">;
+type Extras = Pick<Surroundings, "band" | "timelines"> & Pick<Answer, "bins"> & Holding;
 
 export class Panel {
   readonly root = element("section", { className: "panel" });
@@ -61,7 +66,10 @@ export class Panel {
   private readonly lacking = element("p", { className: "warning", hidden: true });
   private readonly bandKey = element("p", { className: "band", hidden: true });
   private readonly absent = element("p", { className: "note absent" });
-  private readonly holdsKey = element("p", { className: "holds", hidden: true });
+  private readonly holdNotes = new HoldNotes((kept) => this.actions.keepHolds(this, kept));
+  private fields: StoredFields = new Map();
+  /** Those of its lines. */
+  private units: string[] = [];
   private readonly timelines = new Timelines((range) => this.actions.zoom(range));
   readonly optionsButton = singleButton("Options", "Add states, a formula, a band or a curve", () =>
     this.actions.openOptions(this),
@@ -113,9 +121,10 @@ export class Panel {
     this.root.append(
       element("div", { className: "title" }, name, this.showAll, this.optionsButton, this.csv, close),
       element("div", { className: "body" }, host, this.message),
+      this.holdNotes.question,
       this.timelines.root,
       this.bandKey,
-      this.holdsKey,
+      this.holdNotes.key,
       element("p", { className: "note bound" }, describeBindings(options)),
       this.legend.root,
       this.absent,
@@ -144,9 +153,26 @@ export class Panel {
   /** Takes its part of a new view, which it keeps up to date. */
   adopt(own: PanelView): void {
     this.own = own;
-    this.heading.replaceChildren(...wrappable(own.name || titleWith(this.filled, this.options)));
-    if (own.unit) this.heading.append(" ", element("span", { className: "unit" }, `(${own.unit})`));
+    this.showTitle();
     this.legend.setOrder(own.sort);
+  }
+
+  takeUnits(fields: StoredFields): void {
+    const units = (of: StoredFields) =>
+      JSON.stringify([unitsOf(this.lines, this.own, of), of.get(this.bins?.of ?? "")?.unit]);
+    const changed = units(fields) !== units(this.fields);
+    this.fields = fields;
+    if (changed) this.draw();
+  }
+
+  /** The unit that all its lines have. Where they differ, the legend has each one's. */
+  private get sharedUnit(): string | undefined {
+    return this.own.unit || (new Set(this.units).size === 1 ? this.units[0] : undefined);
+  }
+
+  private showTitle(): void {
+    this.heading.replaceChildren(...wrappable(this.own.name || titleWith(this.filled, this.options)));
+    if (this.sharedUnit) this.heading.append(" ", element("span", { className: "unit" }, `(${this.sharedUnit})`));
   }
 
   /** Marks the chart as out of date: at once for a new view, and for a live refresh only if that is slow. */
@@ -163,9 +189,11 @@ export class Panel {
 
   show(answer: Answer, view: View, around: Surroundings): void {
     this.held = answer;
-    const { range, lines, traces } = answer.bins ? curvesToDraw(answer) : linesToDraw(answer, view, around);
+    const { bins, doubt } = answer;
+    const holds = [...(answer.holds ?? []), ...(around.timelineHolds ?? [])];
+    const { range, lines, traces } = bins ? curvesToDraw(answer) : linesToDraw(answer, view, around);
     if (this.root.dataset.state !== "refreshing") this.cost.textContent = this.absent.textContent = "";
-    this.replace("ready", range, lines, traces, view, { ...around, bins: answer.bins, holds: answer.holds });
+    this.replace("ready", range, lines, traces, view, { ...around, bins, holds, doubt });
     this.root.classList.add("old-figures");
     this.sayIfEmpty();
     const text = around.lacks.map(({ what, error }) => `${what} ${plainly(error)}`).join(" ");
@@ -256,7 +284,7 @@ export class Panel {
     lines: Line[],
     traces: Trace[],
     view: View,
-    { band, bins, holds = new Map(), timelines = [] }: Extras = {},
+    { band, bins, timelines = [], ...holding }: Extras = {},
   ): void {
     this.root.dataset.state = state;
     this.root.classList.remove("states-only");
@@ -265,7 +293,7 @@ export class Panel {
     this.range = range;
     this.zone = view.tz;
     [this.band, this.bins, this.states] = [band, bins, timelines];
-    Object.assign(this.holdsKey, { hidden: holds.size === 0, textContent: holds.size > 0 ? describeHolds(holds) : "" });
+    this.holdNotes.show(holding);
     this.bandKey.hidden = !band;
     if (band) {
       const what = `${formatLength(band.every)} means ${this.options.formula ? "for" : "of"} ${titleOf(this.options.band!)}`;
@@ -281,9 +309,9 @@ export class Panel {
     const fit = button("Show all data", "Go to the range that holds this panel's points", () => this.actions.fit(this));
     const statesOnly = this.lines.length === 0 && !this.options.states && !this.timelines.root.hidden;
     this.root.classList.toggle("states-only", statesOnly);
-    this.message.replaceChildren(
-      ...(this.shown.length > 0 || statesOnly ? [] : [element("p", {}, "No points in this range."), fit]),
-    );
+    if (this.shown.length > 0 || statesOnly) this.message.replaceChildren();
+    else if (this.held?.doubt) this.message.replaceChildren(element("p", {}, "Nothing can be drawn without a hold."));
+    else this.message.replaceChildren(element("p", {}, "No points in this range."), fit);
   }
 
   /** All lines, or the one that is singled out if it is among them. */
@@ -306,8 +334,11 @@ export class Panel {
     for (const [i, trace] of this.traces.entries()) trace.scale = traces[i]!.scale;
     if (band) band.scale = outlines[0]!.scale;
     const axes = traces.map((trace) => scales.indexOf(trace.scale!));
-    this.legend.show(this.lines, traces, axes, only);
-    this.plot.show(this.range, traces, scales, this.zone, { band, bins, gutter: this.timelines.gutter });
+    this.units = unitsOf(this.lines, this.own, this.fields);
+    this.showTitle();
+    this.legend.show(this.lines, traces, axes, only, this.sharedUnit ? [] : this.units);
+    const binsTitle = bins && withUnit(bins.of, this.fields.get(bins.of)?.unit);
+    this.plot.show(this.range, traces, scales, this.zone, { band, bins, binsTitle, gutter: this.timelines.gutter });
     this.plot.highlight(this.legend.pointedAt);
     this.showAll.hidden = !only;
     if (only) this.showAll.textContent = `Only ${this.legend.names[keys.indexOf(only)] ?? titleOf(only)} ×`;
@@ -344,7 +375,7 @@ export class Panel {
     const brief = (value: number) => briefValue(value, scale!);
     const parts = [
       this.legend.names[trace]!,
-      element("b", {}, bins ? brief(v[i]!) : formatValue(v[i]!), this.own.unit ? ` ${this.own.unit}` : ""),
+      element("b", {}, bins ? brief(v[i]!) : formatValue(v[i]!), this.units[trace] ? ` ${this.units[trace]}` : ""),
       element("time", {}, bins ? `${bins.of} ${binName(t[i]!, bins)}` : formatTime(t[i]!, this.zone)),
     ];
     const fleet = band?.windows.find(({ start, end }) => start <= t[i]! && t[i]! < end);

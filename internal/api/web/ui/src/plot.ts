@@ -32,6 +32,7 @@ export interface Backdrop {
   band?: Band;
   /** Set if the bottom axis is of bins. Such a chart does not zoom, and has a cursor of its own. */
   bins?: Bins;
+  binsTitle?: string;
   /** The least width of the left axis, in pixels. */
   gutter?: number;
 }
@@ -197,8 +198,8 @@ export class Plot {
   }
 
   private bottomTicks(range: Range, width: number): Tick[] {
-    const { bins } = this.backdrop;
-    return bins ? binTicks(range, bins, width / 60) : timeTicks(range, this.zone, width / 100);
+    const { bins, binsTitle = "" } = this.backdrop;
+    return bins ? binTicks(range, bins, binsTitle, width / 60) : timeTicks(range, this.zone, width / 100);
   }
 
   private valueAxis(place: number): uPlot.Axis {

@@ -1,14 +1,11 @@
 // What a panel asks the cluster, and what it settles for.
-import { type Answer, type Question, Refusal, refusedAs } from "./api";
+import { type Answer, type Question, Refusal } from "./api";
 import type { Chart } from "./compact";
-import { binsFor, fetchCurves } from "./curve";
-import { distinctDevices } from "./devices";
-import { checkItems, holdOf, itemsFor } from "./formulas";
+import { fetchCurves } from "./curve";
+import type { StoredFields } from "./fields";
 import { gapsFor } from "./gaps";
-import { learnHolds } from "./holds";
 import { fetchWholeChart } from "./parts";
-import type { Moment } from "./sensors";
-import { splitSelectors } from "./series";
+import { planFor } from "./subject";
 import { clamp, parseRelative, type Range } from "./time";
 import type { Options, View } from "./view";
 
@@ -30,34 +27,32 @@ export function questionFor(view: View, range: Range): Question {
     points: POINTS,
     grid: view.method !== "lttb" || undefined,
     gaps: gapsFor(view.gaps),
-    neighbours: true,
   };
 }
 
-/** What to ask for some selectors with a panel's options, and how long its inputs hold. It throws at a mistake in those. */
-export async function subjectOf(text: string, options: Options, when: Moment, range: Range, signal: AbortSignal) {
-  try {
-    const [selectors, { holds, moment }] = await Promise.all([
-      options.formula ? distinctDevices(text, signal) : splitSelectors(text),
-      learnHolds(text, options, when, range, signal),
-    ]);
-    return { series: itemsFor(selectors, options, holds), holds, moment };
-  } catch (error) {
-    // The refusal should be of what the user wrote.
-    if (refusedAs(error, "bad_request")) await checkItems(text, options, signal);
-    throw error;
-  }
-}
-
-/** The question of one panel. */
-export async function about(text: string, options: Options, shared: Question, range: Range, signal: AbortSignal) {
-  const [{ start, end, snapshot }, bins] = [shared, binsFor(options)];
-  const { series, holds, moment } = await subjectOf(text, options, { start, end, snapshot }, range, signal);
-  return { question: { ...shared, ...moment, series, bins, hold: bins && holdOf(holds, bins.of) }, holds };
+/** The answer for one panel. held is its last one, if this is a refresh. */
+export async function fetchAnswer(
+  panel: { filled: string; options: Options; held?: Chart },
+  shared: Question,
+  fields: Promise<StoredFields>,
+  range: Range,
+  signal: AbortSignal,
+): Promise<Answer> {
+  const { start, end, snapshot } = shared;
+  const { subject, holds, doubt, moment } = await planFor(
+    panel.filled,
+    panel.options,
+    fields,
+    { start, end, snapshot },
+    signal,
+  );
+  // Fields that are on different clocks may share no time at all, and the search for one would read their whole history.
+  const question = { ...shared, ...moment, ...subject, neighbours: doubt ? undefined : true };
+  return { ...(await fetchBest(question, range, signal, panel.held)), holds, doubt };
 }
 
 /** Asks again off the grid if the cluster has none yet, and for the bare range if only what lies around it is out of reach. */
-export async function fetchBest(question: Question, range: Range, signal: AbortSignal, held?: Chart): Promise<Answer> {
+async function fetchBest(question: Question, range: Range, signal: AbortSignal, held?: Chart): Promise<Answer> {
   if (question.bins) return fetchCurves(question, signal);
   try {
     return await fetchWholeChart(question, signal, question.method === "lttb" ? undefined : held);

@@ -55,7 +55,7 @@ function silent(line: Line): boolean[] {
 }
 
 /** The longest interval to expect of a sensor that mostly keeps one period. It depends on how often it misses, not how long. */
-export function longestOnClock(line: Line): number {
+function longestOnClock(line: Line): number {
   const total = line.rawPoints - 1;
   const known = (line.rawPoints === line.t.length ? stepsOf(line) : gapLengths(line)).sort();
   const period = known[known.length >> 1] ?? 0;

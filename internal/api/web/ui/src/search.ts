@@ -34,6 +34,8 @@ export class Search {
   private readonly results = byId("results");
   private running = new AbortController();
   private typing = 0;
+  /** Whether this search has succeeded. One that was refused is not asked again. */
+  private listed = false;
   /** The rows of this search. An update keeps them, with the focus and what is unfolded. */
   private readonly made = new Map<string, HTMLElement>();
   /** For each name's row, what brings its count and its unfolded series up to date. */
@@ -68,14 +70,20 @@ export class Search {
     const { signal } = this.running;
     this.viewport.disconnect();
     this.made.clear();
-    await fillList(this.results, () => this.rows(signal), signal);
+    this.listed = false;
+    const read = async () => {
+      const rows = await this.rows(signal);
+      if (!signal.aborted) this.listed = true;
+      return rows;
+    };
+    await fillList(this.results, read, signal);
     return !signal.aborted;
   }
 
   /** Finds the series that have been written since. If that fails, the list stays as it is. */
   private async update(): Promise<void> {
     const { signal } = this.running;
-    if (document.hidden || !this.results.checkVisibility()) return;
+    if (!this.listed || document.hidden || !this.results.checkVisibility()) return;
     const rows = await this.rows(signal).catch(() => undefined);
     if (!rows || signal.aborted) return;
     setChildren(this.results, rows);

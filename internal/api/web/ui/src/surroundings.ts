@@ -2,11 +2,13 @@
 import { type Answer, fetchSeries, type Kind } from "./api";
 import { type Band, fetchBand } from "./band";
 import { type Edges, fetchEdges } from "./edges";
+import type { StoredFields } from "./fields";
+import { type Hold, stated, timelineHold } from "./holds";
 import { learnPaces, type Paces } from "./pace";
-import { subjectOf } from "./questions";
 import { selectorOf, splitSelectors } from "./series";
 import { fetchTimelines, type Timeline } from "./states";
 import { fetchHolding, type HoldsOn } from "./stops";
+import { type Doubt, planFor } from "./subject";
 import type { Options, View } from "./view";
 
 export interface Surroundings {
@@ -15,7 +17,10 @@ export interface Surroundings {
   /** Set for a formula. */
   holdsOn?: HoldsOn;
   timelines?: Timeline[];
+  /** Those of the timelines' fields. */
+  timelineHolds?: Hold[];
   band?: Band;
+  bandDoubt?: Doubt;
   /** What the chart must do without, and why. */
   lacks: { what: string; error: unknown }[];
 }
@@ -27,6 +32,7 @@ export async function fetchSurroundings(
   answer: Answer,
   text: string,
   options: Options,
+  fields: Promise<StoredFields>,
   view: View,
   signal: AbortSignal,
 ): Promise<Surroundings> {
@@ -37,26 +43,40 @@ export async function fetchSurroundings(
     without(NO_STOPS)(error);
     return () => false;
   };
-  const [edges, paces, holdsOn, timelines, band] = await Promise.all([
+  const [edges, paces, holdsOn, states, fleet] = await Promise.all([
     fetchEdges(answer, signal),
     view.gaps === "auto" ? learnPaces(answer, signal).catch(without(NO_PACES)) : undefined,
     options.formula && answer.lines.length > 0 ? fetchHolding(answer, signal).catch(joinNone) : undefined,
-    timelinesFor(answer, text, options, signal).catch(without("No states.")),
-    options.band ? bandFor(answer, options.band, options, signal).catch(without("No band.")) : undefined,
+    timelinesFor(answer, text, options, fields, signal).catch(without("No states.")),
+    options.band ? bandFor(answer, options.band, options, fields, signal).catch(without("No band.")) : undefined,
   ]);
-  if (options.states && timelines?.length === 0)
+  if (options.states && states?.timelines.length === 0)
     without("No states.")(`Nothing that ${options.states} matches has a known state then.`);
-  return { edges, paces, holdsOn, timelines, band, lacks };
+  return { edges, paces, holdsOn, ...states, ...fleet, lacks };
 }
 
-async function bandFor(answer: Answer, fleet: string, options: Options, signal: AbortSignal) {
+async function bandFor(
+  answer: Answer,
+  fleet: string,
+  options: Options,
+  fields: Promise<StoredFields>,
+  signal: AbortSignal,
+) {
   const { asked, snapshot } = answer;
-  const { series } = await subjectOf(fleet, options, { ...asked, snapshot }, asked, signal);
-  return fetchBand(series, answer, signal);
+  const { subject, doubt } = await planFor(fleet, options, fields, { ...asked, snapshot }, signal);
+  // The band may lack every point, and then only the question helps.
+  const isEmpty = doubt && doubt.dropped === doubt.total;
+  return { band: isEmpty ? undefined : await fetchBand(subject.series, answer, signal), bandDoubt: doubt };
 }
 
 /** The states that the options name, and those of the panel's selectors that pick only text. */
-async function timelinesFor(answer: Answer, text: string, options: Options, signal: AbortSignal) {
+async function timelinesFor(
+  answer: Answer,
+  text: string,
+  options: Options,
+  fields: Promise<StoredFields>,
+  signal: AbortSignal,
+) {
   const own = options.formula ? [] : splitSelectors(text);
   const has = async (one: string, kind: Kind) => (await fetchSeries([one], 1, signal, kind)).series.length > 0;
   // The usual selector has plainly given a line, and costs no look-up.
@@ -65,12 +85,16 @@ async function timelinesFor(answer: Answer, text: string, options: Options, sign
     own.map(async (one) => !drawn(one) && (await has(one, "text")) && !(await has(one, "number"))),
   );
   const selectors = [...splitSelectors(options.states ?? ""), ...own.filter((_, i) => isText[i])];
-  return selectors.length > 0 ? fetchTimelines(selectors, answer, signal) : [];
+  if (selectors.length === 0) return { timelines: [] };
+  const stored = await fields;
+  const holdOf = (name: string) => timelineHold(name, options, stored);
+  const timelines = await fetchTimelines(selectors, (name) => stated(holdOf(name)), answer, signal);
+  return { timelines, timelineHolds: [...new Set(timelines.map(({ name }) => name))].map(holdOf) };
 }
 
 /** Names the text that has no timeline because its selector picks numbers too. */
 export async function describeUnshownText(selectors: string[], timelines: Timeline[], signal: AbortSignal) {
-  const shown = new Set(timelines.filter(({ isText }) => isText).map(selectorOf));
+  const shown = new Set(timelines.map(selectorOf));
   const lists = await Promise.all(
     selectors.map(async (one) => {
       const { series } = await fetchSeries([one], shown.size + 2, signal, "text");

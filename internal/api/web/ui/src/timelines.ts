@@ -28,20 +28,15 @@ interface Place {
   others?: string[];
 }
 
-const stateName = (state: string) => (state.trim() ? state : JSON.stringify(state));
-
 /** What tells each timeline from the others, and its device from those of the chart's lines. */
 function titlesOf(timelines: Timeline[], lines: Series[]): string[] {
   const all = [...timelines, ...lines].map(({ labels }) => ({ name: "", labels }));
   const devices = [...new Map(all.map((device) => [selectorOf(device), device]))];
   const names = shortNames(devices.map(([, device]) => device));
   const named = timelines.some(({ name }) => name !== timelines[0]!.name);
-  const keys = timelines.map(selectorOf);
-  return timelines.map(({ name, isText }, i) => {
+  return timelines.map(({ name }, i) => {
     const device = devices.length > 1 && names[devices.findIndex(([key]) => key === selectorOf(all[i]!))];
-    const title = [named && name, device].filter(Boolean).join(" · ") || name;
-    const hasBothKinds = keys.indexOf(keys[i]!) !== keys.lastIndexOf(keys[i]!);
-    return hasBothKinds ? `${isText ? "text" : "numbers"} · ${title}` : title;
+    return [named && name, device].filter(Boolean).join(" · ") || name;
   });
 }
 
@@ -144,7 +139,7 @@ export class Timelines {
       this.sought = this.sought === state ? undefined : state;
       this.paint();
     });
-    press.append(element("bdi", {}, stateName(state)), " ", element("small"));
+    press.append(element("bdi", {}, state), " ", element("small"));
     press.style.setProperty("--series", this.colors.of(state));
     return element("li", {}, press);
   }
@@ -183,7 +178,7 @@ export class Timelines {
   }
 
   private findAgain({ lane: oldLane, span: old }: Place): Place | undefined {
-    const lane = this.lanes.find((one) => selectorOf(one) === selectorOf(oldLane) && one.isText === oldLane.isText);
+    const lane = this.lanes.find((one) => selectorOf(one) === selectorOf(oldLane));
     const span = lane?.spans.find(({ state, start, end }) => state === old.state && start < old.end && end > old.start);
     return lane && span && { lane, span };
   }
@@ -236,6 +231,6 @@ function describe({ lane, span, others = [] }: Place, range: Range, zone: string
   const to = formatTime(span.end, zone);
   const held = `${cut ? "at least " : ""}${formatLength(span.held)}`;
   const when = span.held < length ? `${formatLength(span.held)} of the ${formatLength(length)}` : held;
-  const beside = others.length > 0 ? `, beside ${others.map(stateName).join(", ")}` : "";
-  return `${lane.title}: ${stateName(span.state)} for ${when} from ${from} to ${to}${beside}`;
+  const beside = others.length > 0 ? `, beside ${others.join(", ")}` : "";
+  return `${lane.title}: ${span.state} for ${when} from ${from} to ${to}${beside}`;
 }

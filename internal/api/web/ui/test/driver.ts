@@ -108,8 +108,3 @@ export async function visit(page: Page, view: string, panels = 1): Promise<void>
   await page.goto(`/#${view}`);
   await settled(page, panels);
 }
-
-/** Passes only while the open bug of journal/bugs/NAME.md shows. */
-export function expectBug(name: string, shows: boolean): void {
-  assert.ok(shows, `the known bug ${name} did not show: if it is fixed, take it out of the README's known issues`);
-}

@@ -103,7 +103,7 @@ test("Firefox draws a formula neither in a stop nor after a sensor has died", { 
     ...[0, 10, 14].map((minute, i) => `pump,id=P1 mode="${i === 1 ? "STOP" : "RUN"}" ${second(60 * minute)}`),
   ]);
   const page = await browser.newPage();
-  const view = new URLSearchParams({ panel: "heat; air", formula: "heat - air", where: "mode = 'RUN'" });
+  const view = new URLSearchParams({ panel: "heat; air", formula: "heat - air", hold: "5m", where: "mode = 'RUN'" });
   await page.goto(`${cluster.url}/#${view}&${HOUR_2010}`);
   await page.waitForSelector(".panel[data-state=ready] .plot[aria-busy=false]");
   const drawn = await page.$eval("canvas.traces", (canvas) =>

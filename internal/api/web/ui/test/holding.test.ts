@@ -2,8 +2,8 @@
 import assert from "node:assert/strict";
 import { after, before } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { cost, downloadCSV, expectBug, inked, pageTests, repeat, second, shows, visit } from "./driver";
-import { type Cluster, startBrowser, startCluster, write } from "./rig";
+import { cost, downloadCSV, inked, pageTests, repeat, second, shows, visit } from "./driver";
+import { type Cluster, declare, startBrowser, startCluster, write } from "./rig";
 
 let browser: Browser;
 let cluster: Cluster;
@@ -19,6 +19,8 @@ const wind = (i: number) => (40 + (i % 80)) / 10;
 
 before(async () => {
   [browser, cluster] = await Promise.all([startBrowser(), startCluster(3)]);
+  const [sensor, onChange] = [{ hold: "5m" }, { hold: "forever" }];
+  await declare(cluster, { bearing: sensor, ambient: sensor, wind: sensor, state: onChange });
   await write(cluster, [
     ...[day("once", 10), modes("once", 0, 601, 649)].flat(),
     ...[day("tries", 1), modes("tries", 0, 481, 540, 541, 600, 601, 660, 661, 720)].flat(),
@@ -28,9 +30,6 @@ before(async () => {
     ...repeat(480, (i) => at("dead", i, `bearing=50,wind=${wind(i)}`)),
     ...repeat(11, (i) => at("dead", i - 10, `state=${1 - (i % 2)}`)),
     ...modes("dead", 0),
-    // A sensor that slows down from a second to a minute, beside one on another clock.
-    ...repeat(20_000, (i) => at("slows", i / 60, `bearing=${i % 100}`)),
-    ...repeat(100, (i) => [at("slows", 334 + i, `bearing=${i}`), at("slows", 334.9 + i, `ambient=${i}`)]).flat(),
   ]);
 });
 
@@ -61,7 +60,7 @@ for (const [id, [from, to], running, stopped] of STOPS) {
       ["m4", "off"],
       ["m4", "1d"],
     ] as const) {
-      await open(page, id, from, to, { ...RISE, method, gaps });
+      await open(page, id, from, to, { ...RISE, hold: "1h", method, gaps });
       assert.deepEqual([await drawn(running), await drawn(stopped)], [true, false], `${method}, ${gaps}`);
     }
   });
@@ -75,7 +74,7 @@ pageTest("a range within a stop has no line", async (page) => {
 
 pageTest("a formula whose stops cannot be read is not joined, and says so", async (page) => {
   await page.route("**/states", (route) => route.fulfill({ status: 422, json: { code: "over_budget" } }));
-  await open(page, "once", 540, 720, RISE);
+  await open(page, "once", 540, 720, { ...RISE, hold: "1h" });
   assert.equal(await inked(page, 0.4, 0.55), false);
   await shows(page, ".warning", "not joined");
 });
@@ -96,37 +95,9 @@ pageTest("a dead sensor ends a formula, while a mode goes on holding", async (pa
     await open(page, "dead", 0, 1440, { ...RISE, ...keys });
     assert.match(await cost(page), new RegExp(`· ${points} raw`), JSON.stringify(keys));
   }
-  await shows(page, ".holds", "b for 5m, ambient for 5m, mode without limit");
+  await shows(page, ".holds", "b for 5m, ambient for 5m. No hold is set for mode");
   await open(page, "dead", 1200, 1203, RISE);
   assert.equal(await inked(page, 0, 1), false);
-});
-
-pageTest("a formula is drawn while a balancer also has nodes that know no holds", async (page) => {
-  const json = { code: "bad_request", message: 'series[0]: unknown field "holds"' };
-  let [turn, upgradedOneIn] = [0, 3];
-  await page.route("**/api/v1/*", (route) =>
-    route.request().postData()?.includes('"holds"') && ++turn % upgradedOneIn !== 0
-      ? route.fulfill({ status: 400, json })
-      : route.continue(),
-  );
-  await open(page, "slows", 0, 14_400, { formula: RISE.formula });
-  assert.match(await cost(page), /· 199 raw/);
-  upgradedOneIn = Infinity;
-  await page.reload();
-  await page.getByText("runs an earlier release").first().waitFor();
-});
-
-pageTest("a sensor that slows down is not taken for dead", async (page) => {
-  await open(page, "slows", 0, 14_400, { formula: RISE.formula });
-  assert.match(await cost(page), /· 199 raw/);
-});
-
-pageTest("a setpoint that was ramped goes on holding", async (page) => {
-  await write(cluster, [...day("ramped", 1), ...repeat(10, (i) => at("ramped", i, `cap=${2000 - 10 * i}`))]);
-  await open(page, "ramped", 0, 1440, { formula: "bearing / cap", hold: "cap = none" });
-  assert.match(await cost(page), /· 1,440 raw/);
-  await open(page, "ramped", 0, 1440, { formula: "bearing / cap" });
-  expectBug("ramped_setpoint_passes_for_dead", /· 14 raw/.test(await cost(page)));
 });
 
 pageTest("a dead anemometer feeds no curve, and the legend is of the points in its bins", async (page) => {
@@ -150,6 +121,7 @@ pageTest("a state reads with its minutes and its end", async (page) => {
   await write(cluster, modes("long", 1, 1500));
   await open(page, "long", 0, 2000, {});
   await page.locator(".lanes").press("Home");
+  await page.keyboard.press("ArrowRight");
   assert.match(
     await page.locator(".reading span").innerText(),
     /RUN for 1d 59m from 2010-01-01 00:01:00 to 2010-01-02 01:00:00/,

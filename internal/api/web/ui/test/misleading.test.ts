@@ -3,20 +3,7 @@ import assert from "node:assert/strict";
 import { after, before } from "node:test";
 import type { Browser, Page, Route } from "playwright-core";
 import { formatUTC } from "../src/time";
-import {
-  cost,
-  downloadCSV,
-  expectBug,
-  HOUR_2010,
-  hover,
-  inked,
-  pageTests,
-  panel,
-  repeat,
-  second,
-  settled,
-  visit,
-} from "./driver";
+import { cost, downloadCSV, HOUR_2010, hover, inked, pageTests, panel, repeat, second, settled, visit } from "./driver";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
 let browser: Browser;
@@ -295,13 +282,13 @@ pageTest("a panel names the text that it leaves out beside numbers", async (page
   assert.equal(await warnings(), "");
 });
 
-pageTest("a field with numbers and text has a timeline of each", async (page) => {
+pageTest("a field with numbers and text has one timeline", async (page) => {
   const sent = (value: string, at: number) => `plant,pump=C phase=${value} ${second(at)}`;
-  await write(cluster, [sent("3", -300 * 86_400), sent('"RUN"', 0), sent('"FAULT"', 1200), sent('"RUN"', 1800)]);
+  await write(cluster, [sent("3", -300 * 86_400), sent('"RUN"', 300), sent('"FAULT"', 1200), sent('"RUN"', 1800)]);
   const check = async () => {
     await cost(page);
-    assert.deepEqual(await page.locator(".lane > span").allInnerTexts(), ["numbers · phase", "text · phase"]);
-    assert.deepEqual(await page.locator(".states li").allTextContents(), ["3 1h", "FAULT 10m", "RUN 50m"]);
+    assert.deepEqual(await page.locator(".lane > span").allInnerTexts(), ["phase"]);
+    assert.deepEqual(await page.locator(".states li").allTextContents(), ["3 5m", "FAULT 10m", "RUN 45m"]);
     assert.equal((await page.locator(".panel .warning").allInnerTexts()).join(""), "");
   };
   await visit(page, `panel=phase&states=phase&${HOUR_2010}`);
@@ -324,14 +311,15 @@ pageTest("a fleet that once sent a state as text keeps its timelines", async (pa
   await writeBothKinds("gear", 150);
   await visit(page, `panel=${encodeURIComponent('gear{id="T1"}')}&states=gear&${HOUR_2010}`);
   await cost(page);
-  const text = await page.locator(".panel").innerText();
-  expectBug("page_states_refuse_fleet_of_both_kinds", text.includes("300 series match, and a panel shows 256"));
+  assert.equal(await page.locator(".lane").count(), 150);
 });
 
 pageTest("the key keeps a number apart from the same text", async (page) => {
   await writeBothKinds("stage", 1);
+  // The number holds where both have one time.
+  await write(cluster, [`fleet,id=T0 stage="OFF" ${second(600)}`, `fleet,id=T0 stage="1" ${second(3300)}`]);
   await visit(page, `panel=stage&states=stage&${HOUR_2010}`);
   await cost(page);
   const key = await page.locator(".states li").allTextContents();
-  expectBug("page_states_refuse_fleet_of_both_kinds", key.join() === "0 50m,1 1h 10m");
+  assert.deepEqual(key, ['"1" 5m', "0 45m", "1 10m"]);
 });

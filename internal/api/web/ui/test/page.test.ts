@@ -67,7 +67,7 @@ pageTest("search opens a panel, and Back closes it", async (page) => {
   await page.keyboard.press("Enter");
   await settled(page);
   assert.equal(await page.getByLabel("Selectors").inputValue(), 'wind{site="north"}');
-  assert.match(await cost(page), /^1 series · 2,400 raw points · 802 shown by LTTB · [\d,]+ ms$/);
+  assert.match(await cost(page), /^1 series · 2,400 raw points · 803 shown by LTTB · [\d,]+ ms$/);
   await page.goBack();
   await page.getByText("Nothing to chart yet").waitFor();
 });

@@ -97,3 +97,10 @@ export function startBrowser(): Promise<Browser> {
   const path = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], { encoding: "utf8" });
   return chromium.launch({ executablePath: path.trim(), args: ["--disable-gpu", "--disable-quic"] });
 }
+
+/** Stores holds and units, by their fields' names. An empty one is unset. */
+export async function declare(cluster: Cluster, fields: Record<string, { hold?: string; unit?: string }>) {
+  const body = JSON.stringify({ fields: Object.entries(fields).map(([name, field]) => ({ name, ...field })) });
+  const response = await fetch(`${cluster.url}/api/v1/admin/fields`, { method: "POST", body });
+  assert.equal(response.status, 200, await response.text());
+}

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { StateColors } from "../src/colors";
-import { columnsOf, type Span } from "../src/states";
+import { columnsOf, type Span, stateOf, UNKNOWN, withUnknown } from "../src/states";
 import { formatLength, HOUR, SECOND } from "../src/time";
 
 test("every span's state has three columns at its place, and no column shows a state from afar", () => {
@@ -31,6 +31,20 @@ test("every span's state has three columns at its place, and no column shows a s
       `round ${round}`,
     );
   }
+});
+
+test("the unknown fills what no state does, between spans and within windows", () => {
+  const span = (state: string, start: bigint, end: bigint, held = end - start) => ({ start, end, held, state });
+  const known = [span("a", 2n, 4n), span("a", 10n, 20n, 3n), span("b", 10n, 20n, 4n), span("c", 50n, 51n)];
+  assert.deepEqual(
+    withUnknown(known, { start: 0n, end: 30n }).filter(({ state }) => state === UNKNOWN),
+    [span(UNKNOWN, 0n, 2n), span(UNKNOWN, 4n, 10n), span(UNKNOWN, 10n, 20n, 3n), span(UNKNOWN, 20n, 30n)],
+  );
+});
+
+test("no two values read as one state", () => {
+  const states = [1, "1", '"1"', 1e21, "1e+21", "", " ", '""', UNKNOWN, "RUN"].map(stateOf);
+  assert.equal(new Set([...states, UNKNOWN]).size, states.length + 1);
 });
 
 test("no two states of a panel share a colour", () => {
