@@ -13,4 +13,4 @@ One sample is not enough, as a time of slow reporting hides among its short inte
 
 **Tests.** `holding.test.ts`, `TestEachInputHoldsForItsOwnLimit` and `TestADeadSensorEndsAFormulaWhileItsModeHolds`.
 
-**Cost.** One chart for each input before the panel's own, and a few more for a sparse or dense one. The last value still counts for five periods. A busy setpoint can pass for a sensor, and then needs a Hold.
+**Since then** the sampling is gone, as a setpoint could pass for a sensor. The page [takes a stored hold, or asks](../holds-on-the-page.md).

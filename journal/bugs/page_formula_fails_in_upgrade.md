@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** The browser test "a formula is drawn while a balancer also has nodes that know no holds", seen to fail.
 
-**Cost.** A few refused requests. While few of many nodes are upgraded, all tries can miss them.
+**Since then** the tries and their test are gone, as no node of 0.6.0 runs beside a later one.

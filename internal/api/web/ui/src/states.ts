@@ -57,6 +57,7 @@ export async function fetchTimelines(
   };
   const rows: Timeline[] = [];
   for (const hold of holds) rows.push(...(await read(hold)));
+  if (rows.length === 0) return [];
 
   const all = joinKinds([...rows, ...listed]);
   const timelines = all.length > MOST_TIMELINES ? joinKinds(rows) : all;

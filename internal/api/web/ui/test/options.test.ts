@@ -16,7 +16,7 @@ import {
   shows,
   visit,
 } from "./driver";
-import { type Cluster, startBrowser, startCluster, write } from "./rig";
+import { type Cluster, declare, startBrowser, startCluster, write } from "./rig";
 
 const ODD = '<img src=x onerror=alert(1)>","start":[1]';
 let browser: Browser;
@@ -25,6 +25,7 @@ const pageTest = pageTests(() => ({ browser, cluster }));
 
 before(async () => {
   [browser, cluster] = await Promise.all([startBrowser(), startCluster(3)]);
+  await declare(cluster, { air: { hold: "forever" } });
   // Turbine n makes n kW for each m/s, and its bearing is n degrees above the air's 10.
   const readings = (n: number) =>
     repeat(3600, (i) => `m,turbine=T${n} wind=${i % 4},power=${n * (i % 4)},bearing=${10 + n} ${second(i)}`);
