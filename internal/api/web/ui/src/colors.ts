@@ -68,8 +68,7 @@ const NEUTRAL = ["#2563eb", "#f97316", "#8b5cf6", "#eab308", "#22c3e6", "#d946ef
 
 /** The colours of one panel's states. No two share one, and a state has the same in all panels unless it is taken. */
 export class StateColors {
-  /** The unknown is faint, on light and dark alike. */
-  private readonly own = new Map([[UNKNOWN, "#8490a526"]]);
+  private readonly own = new Map([[UNKNOWN, "#a0a8b8"]]);
 
   of(state: string): string {
     if (!this.own.has(state)) {

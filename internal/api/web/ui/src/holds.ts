@@ -101,7 +101,7 @@ export function describeHolds(holds: Hold[]): string {
   const limits = holds.flatMap(({ name, given, stored }) => {
     const limit = given ?? stored;
     if (limit === undefined) return [];
-    return `${name} ${limit === "forever" ? "without limit" : `for ${formatLength(limit)}`}${given ? " in this panel" : ""}`;
+    return `${name} ${limit === "forever" ? "without limit" : `for ${formatLength(limit)}`}${given ? " (set in this panel)" : ""}`;
   });
   return limits.length > 0 ? `Last values hold: ${limits.join(", ")}.` : "";
 }

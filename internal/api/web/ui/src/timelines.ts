@@ -3,7 +3,7 @@ import { StateColors } from "./colors";
 import { button, element } from "./dom";
 import { Roving } from "./roving";
 import { naturally, type Series, selectorOf, shortNames } from "./series";
-import { columnsOf, type Span, stackOf, type Timeline, totalsOf } from "./states";
+import { columnsOf, type Span, stackOf, type Timeline, totalsOf, UNKNOWN } from "./states";
 import { timePosition } from "./ticks";
 import { formatLength, formatTime, type Range } from "./time";
 
@@ -140,6 +140,7 @@ export class Timelines {
       this.paint();
     });
     press.append(element("bdi", {}, state), " ", element("small"));
+    press.classList.toggle("unknown", state === UNKNOWN);
     press.style.setProperty("--series", this.colors.of(state));
     return element("li", {}, press);
   }
@@ -158,7 +159,10 @@ export class Timelines {
         const top = (i: number) => Math.round((i * LANE_HEIGHT) / colors.length);
         for (const [i, color] of colors.entries()) {
           context.fillStyle = color;
-          context.fillRect(x, top(i), 1, top(i + 1) - top(i));
+          const height = top(i + 1) - top(i);
+          // The unknown is only a thread, so that it cannot pass for a quiet state.
+          const inset = color === this.colors.of(UNKNOWN) ? (height - 1) >> 1 : 0;
+          context.fillRect(x, top(i) + inset, 1, height - 2 * inset);
         }
       }
     }

@@ -91,7 +91,7 @@ pageTest("a reader's answer is kept in the panel", async (page) => {
     await page.getByLabel("Hold of cap").fill("11m");
     await press(page, "Store");
     await shows(page, ".cost", "· 20 raw");
-    await shows(page, ".holds", "cap for 11m in this panel");
+    await shows(page, ".holds", "cap for 11m (set in this panel)");
     assert.equal(new URLSearchParams(page.url()).get("hold"), "power = 1h; cap = 11m");
   } finally {
     await guarded.stop();
