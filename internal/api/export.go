@@ -155,7 +155,8 @@ func (s *server) streamExport(w *response, r *http.Request, querier Querier, sco
 			return nil
 		}
 		w.Header().Set("Content-Type", arrowio.ContentType)
-		rows.rowWriter = arrowio.NewAnswerWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End, Types: scope.Types, Text: rows.text, Integers: rows.integers && scope.Types})
+		header := arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End, Types: scope.Types, Text: rows.text, Integers: rows.integers && scope.Types}
+		rows.rowWriter = arrowio.NewExportWriter(arrowio.NewAnswerWriter(out, header))
 		return nil
 	}, func(one series.Series, t []int64, v []float64) error {
 		name, as := series.CutMark(one.Name)

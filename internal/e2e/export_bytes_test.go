@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
 func TestAnExportAtATokenKeepsItsBytesAcrossASeal(t *testing.T) {
@@ -46,9 +47,26 @@ func TestAnExportAtATokenKeepsItsBytesAcrossASeal(t *testing.T) {
 	}
 	before := export()
 	s.check(s.client.Seal(t.Context()))
-	var broken error
 	if !slices.Equal(before, export()) {
-		broken = errors.New("the same points came in other bytes")
+		t.Error("the same points came in other bytes")
 	}
-	knownbug.Expect(t, "export_rows_follow_storage", broken, "the same points came in other bytes")
+}
+
+func TestATableThatIsCutShortIsNotImported(t *testing.T) {
+	s := newSite(t, 1)
+	s.wantText(s.answerTo("/write?precision=s", "m,id=A p=1,q=2 1700000000\nm,id=A p=3,q=4 1700000060\nm,id=A p=5 1700000120"), "204")
+	const scope = `"series":["{id='A'}"],"start":1700000000000000000,"end":1700000180000000000`
+	for path, body := range map[string]string{
+		"export.csv": scope, "chart.csv": scope, "aggregate.csv?wide=true": scope + `,"every":"1m","functions":["mean"]`,
+	} {
+		_, table := s.postTo(0, "/api/v1/table/"+path, "{"+body+"}")
+		file := filepath.Join(t.TempDir(), "m.csv")
+		s.check(os.WriteFile(file, table, 0o600))
+		s.shardline("import", file, "--dry-run")
+		lines := bytes.SplitAfter(table, []byte("\n"))
+		for _, cut := range [][]byte{slices.Concat(lines[:2]...), slices.Concat(lines[:3]...), table[:len(table)-2]} {
+			s.check(os.WriteFile(file, cut, 0o600))
+			s.fails("cut short", "import", file, "--dry-run")
+		}
+	}
 }

@@ -58,15 +58,15 @@ func TestAnswersComeAsPlainTables(t *testing.T) {
 	const t0, t1, all = "1970-01-01T00:00:00Z", "1970-01-01T00:01:00Z", "start=0&end=120000000000&"
 	for path, want := range map[string]string{
 		"chart.csv?" + all + "series=power": "name,Max,_measurement,id,time,value\n" +
-			`power,x,m,"""007""",` + t1 + ",-0.0\npower,,m,7," + t0 + ",1.0\npower,,m,7," + t1 + ",2.5\n",
+			`power,x,m,"""007""","` + t1 + "\",-0.0\npower,,m,7," + t0 + ",1.0\npower,,m,7,\"" + t1 + "\",2.5\n",
 		"aggregate.csv?series=power&functions=count,max&by=Max": "name,label_Max,time,count,max,max_time\npower,,,2,2.5," + t1 + "\npower,x,,1,-0.0," + t1 + "\n",
 		"aggregate.csv?series=n&series=power&functions=mean&every=1m&by=&wide=true&zone=%2B01:00": "time,n,power\n" +
-			"1970-01-01T01:00:00+01:00,3.0,1.0\n1970-01-01T01:01:00+01:00,,1.25\n",
+			"\"1970-01-01T01:00:00+01:00\",3.0,1.0\n\"1970-01-01T01:01:00+01:00\",,1.25\n",
 		"aggregate.csv?series=mode&functions=first": "name,_measurement,id,time,first,first_text,first_time\n" + `mode,m,7,,,"""=1+1""",` + t0 + "\n",
 		"states.csv?start=60000000000&end=61000000000&every=1m&series=mode": "name,_measurement,id,time,duration_ns,value,text\nmode,m,7," +
 			t1 + `,1000000000,,"""a\x3b=b"""` + "\n",
 		"export.csv?end=1&series=n&series=mode": "name,_measurement,id,time,value,type,text\n" +
-			`mode,m,7,1970-01-01T00:00:00.000000000Z,,text,"""=1+1"""` + "\nn,m,7,1970-01-01T00:00:00.000000000Z,3.0,integer,\n",
+			`mode,m,7,"1970-01-01T00:00:00.000000000Z",,text,"""=1+1"""` + "\nn,m,7,\"1970-01-01T00:00:00.000000000Z\",3.0,integer,\n",
 		"export.csv?" + all + "series=" + url.QueryEscape(`{"name":"d","expr":"2*n","devices":"{id=\"7\"}"}`): "name,_measurement,id,time,value\n" +
 			"d,m,7,1970-01-01T00:00:00.000000000Z,6.0\n",
 		"export.csv?series=none": "name,time,value\n",

@@ -1,6 +1,6 @@
 # An Arrow export at one token has other bytes after a seal
 
-State: open
+State: fixed
 
 **Found by** a tester, a model.
 
@@ -9,8 +9,8 @@ Decoded, the points and their order were the same. The numbers came in rows of 1
 
 **Cause.** Each piece that the export reads becomes a row, and the pieces end where the points' storage does.
 
-**Fix.** None was tried. The writer would have to join and cut a series' pieces by its points alone.
+**Fix.** The writer joins a series' pieces, and cuts it every 65,536 points, and text also at 1 MiB. `shardline export` does so again, so its file is the same after a resume.
 
-**Tests.** `TestAnExportAtATokenKeepsItsBytesAcrossASeal` is expected to fail. It also checks every point of both exports.
+**Tests.** `TestAnExportAtATokenKeepsItsBytesAcrossASeal` and `TestAnExportsBytesDoNotDependOnItsPieces`.
 
-**Cost.** None.
+**Cost.** One more copy of each point, and up to 3 MiB for each export.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,12 +13,17 @@ import (
 
 const csvChunkBytes = 64 << 10
 
+// csvWriter shows whether its table is whole: the times of the first and last rows are in quotes, unless they are one row.
+// To a reader of CSV, quotes change nothing.
 type csvWriter struct {
 	to     io.Writer
 	layout *Layout
 	zone   *time.Location
 	text   []byte // that has not been written
 	naming []byte
+
+	rows             int
+	timeFrom, timeTo int // of the latest row, in text
 }
 
 func newCSVWriter(w io.Writer, l *Layout, zone *time.Location) *csvWriter {
@@ -38,20 +44,35 @@ func (c *csvWriter) Write(b *Block) error {
 		c.naming = append(c.naming, ',')
 	}
 	for row := range b.Rows {
-		c.text = append(c.text, c.naming...)
-		for i := range b.Cells {
-			if at, found := b.Cells[i].find(row); found {
-				c.appendCell(&c.layout.Columns[i], &b.Cells[i], at)
-			}
-			c.text = append(c.text, ',')
+		if c.rows++; c.rows == 2 {
+			c.markLatest()
 		}
-		if c.text[len(c.text)-1] = '\n'; len(c.text) >= csvChunkBytes {
+		if len(c.text) >= csvChunkBytes {
 			if err := c.flush(); err != nil {
 				return err
 			}
 		}
+		c.text = append(c.text, c.naming...)
+		c.timeFrom = len(c.text)
+		for i := range b.Cells {
+			if at, found := b.Cells[i].find(row); found {
+				c.appendCell(&c.layout.Columns[i], &b.Cells[i], at)
+			}
+			if i == 0 {
+				c.timeTo = len(c.text)
+			}
+			c.text = append(c.text, ',')
+		}
+		c.text[len(c.text)-1] = '\n'
 	}
 	return nil
+}
+
+// markLatest quotes that row's time, if it has one.
+func (c *csvWriter) markLatest() {
+	if c.layout.Columns[0].Kind == Time && c.timeTo > c.timeFrom {
+		c.text = slices.Insert(slices.Insert(c.text, c.timeTo, '"'), c.timeFrom, '"')
+	}
 }
 
 func (c *csvWriter) appendCell(column *Column, cells *Cells, row int) {
@@ -81,7 +102,12 @@ func (c *csvWriter) flush() error {
 	return err
 }
 
-func (c *csvWriter) Close() error { return c.flush() }
+func (c *csvWriter) Close() error {
+	if c.rows > 1 {
+		c.markLatest()
+	}
+	return c.flush()
+}
 
 // AppendValue writes the shortest text that reads back as the same float64.
 func AppendValue(b []byte, v float64) []byte {

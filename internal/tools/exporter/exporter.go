@@ -124,7 +124,7 @@ type pointWriter interface {
 }
 
 type arrowWriter struct {
-	stream *arrowio.Writer
+	stream *arrowio.ExportWriter
 	frame  *zstd.Encoder
 }
 
@@ -138,7 +138,8 @@ func newArrowWriter(w io.Writer, format Format, in *client.Export) (*arrowWriter
 		}
 		w = a.frame
 	}
-	a.stream = arrowio.NewWriter(w, arrowio.Header{Snapshot: in.Snapshot, Start: in.Start, End: in.End, Types: true, Text: in.HasText})
+	header := arrowio.Header{Snapshot: in.Snapshot, Start: in.Start, End: in.End, Types: true, Text: in.HasText}
+	a.stream = arrowio.NewExportWriter(arrowio.NewWriter(w, header))
 	return a, nil
 }
 

@@ -169,8 +169,12 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 	crlf := bytes.HasSuffix(ending, []byte("\r\n")) || bytes.Contains(head, []byte("\"\r\n"))
 	d := dialect{delimiter: t.Delimiter, escape: how.Escape, typed: ending != nil, ownSpaces: ending != nil}
 	d.ownReturns = d.typed && !crlf && !exportStart.Match(head) // an export escapes its CRs
+	marked := isMarkedTable(head)
 	t.Rows = func(phase string, visit func(*Row) error) error {
 		return s.readText(phase, how.Encoding, func(text io.Reader) error {
+			if marked {
+				text = &wholeTable{Reader: text}
+			}
 			return d.records(transform.NewReader(text, lineEnds), visit)
 		})
 	}
