@@ -33,8 +33,8 @@ type pager struct {
 	wholeDevices bool
 	// inRange says that only a point in the range brings a series.
 	inRange bool
-	// takesText says that the request brings text if it names no Type.
-	takesText bool
+	// If the request names no Type, takesText says that it brings all text, and needsNumbers that it brings none.
+	takesText, needsNumbers bool
 	// sameColumns says that the pages are tables, which must all have columns for text if one has.
 	sameColumns bool
 	// step, if not zero, lets one series be divided at multiples of it.
@@ -193,6 +193,9 @@ func selectorOf(matchers []string) string {
 // filter picks at least the series that the matchers leave, and with formulas their devices.
 func (p *pager) filter(matchers []string, formulas []Derived) Filter {
 	f := Filter{Selectors: slices.Clone(p.whole.Selectors), Type: cmp.Or(p.whole.Type, All), Limit: listedAtOnce, Snapshot: p.whole.Snapshot}
+	if p.needsNumbers {
+		f.Type = Number
+	}
 	if p.inRange && len(formulas) == 0 {
 		f.Start, f.End = p.whole.Start, p.whole.End
 	}

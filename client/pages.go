@@ -20,8 +20,9 @@ func (r *StatesRequest) pager() *pager { return &pager{whole: r.Scope, takesText
 
 func (r *AggregateRequest) pager() *pager {
 	p := &pager{whole: r.Scope, by: r.By, inRange: !r.Previous}
-	needsNumbers := func(f Function) bool { return f != Count && f != First && f != Last }
-	p.takesText = r.Each == "" && !slices.ContainsFunc(r.Functions, needsNumbers)
+	needsNumbers := func(f Function) bool { return f != Count && f != First && f != Last && f != Coverage }
+	p.needsNumbers = r.Each != "" || slices.ContainsFunc(r.Functions, needsNumbers)
+	p.takesText = !p.needsNumbers && !slices.Contains(r.Functions, Coverage)
 	needsOtherWindows := func(f Function) bool { return f == TimeWeightedMean || f == Increase || f == Coverage }
 	if r.Period+r.Timezone == "" && r.Every > 0 && !slices.ContainsFunc(r.Functions, needsOtherWindows) && !needsOtherWindows(r.Each) {
 		p.step = int64(r.Every)

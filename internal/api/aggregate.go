@@ -74,8 +74,10 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 	}
 	if !req.Functions.SuitText() || req.Each != 0 {
 		if req.Kinds = series.OnlyNumbers; in.namesText(scope) {
-			return nil, badField("functions", "text has only count, first and last")
+			return nil, badField("functions", "text has only count, first and last, and coverage")
 		}
+	} else if req.Functions.Has(chart.Coverage) && in.Type == "" {
+		req.Kinds = series.NumbersElseText
 	}
 	return req, in.parseHolding(req)
 }
@@ -108,6 +110,8 @@ func (in *aggregateJSON) parseHolding(req *chart.AggregateRequest) (err error) {
 		return badField("hold", "it needs \"interpolate\": \"previous\", time_weighted_mean or bins")
 	case (req.Functions | req.Each).Has(chart.Increase) && (req.Previous || in.Bins != nil):
 		return badField("functions", "increase goes from each point to the next, so it takes neither interpolate nor bins")
+	case (req.Functions | req.Each).Has(chart.Coverage) && (!req.Previous || in.Bins != nil):
+		return badField("functions", "coverage is the share of a window in which a value holds, so it needs \"interpolate\": \"previous\", and no bins")
 	case in.Bins == nil:
 		return nil
 	case in.Every != "":

@@ -52,6 +52,9 @@ func (f *folding) table(functions chart.Functions) (*chart.Aggregates, error) {
 	if f.received > chart.BudgetBytes/8 {
 		f.q.replies = nil // so that each can go once its rows are made
 	}
+	if f.plan.HasCoverage() && !f.plan.Apart {
+		f.collector.SetMembers(f.scan.members())
+	}
 	return out, f.collector.Table(out)
 }
 

@@ -83,7 +83,7 @@ func TestLongScansWithOutagesEqualTheModel(t *testing.T) {
 			for _, kind := range []derived.Kind{derived.Export, derived.Export, derived.Chart} {
 				q, _ := derived.NewHeld(w.rng, everyDevice, w.raw(), nil)
 				q.Kind, q.Stored, q.Points, q.Gaps, q.Recipe = kind, false, 9, 0, 4+w.rng.IntN(4)
-				q.Start, q.End, q.OwnHolds = math.MinInt64, math.MaxInt64, nil
+				q.Start, q.End, q.OwnHolds, q.Merged = math.MinInt64, math.MaxInt64, nil, false
 				w.nodes[0].checkDerived(q)
 			}
 		})}
@@ -108,6 +108,9 @@ func TestTextEndsNoNumberUntilTheUpgradeIsComplete(t *testing.T) {
 				w.Failf("%v", err)
 			}
 		})
+		covered := q
+		covered.Kind, covered.Coverage = derived.Held, true
+		n.wantRefusal(covered, 0, cluster.BadRequest, "finish the upgrade")
 		w.topo.ClusterVersion = cluster.Version7
 		n.checkDerived(&q)
 	})

@@ -70,12 +70,16 @@ func addAggregates(a *chart.Aggregates, hasText bool, rows []chart.Row, add func
 			add(f.String(), list(integers, gather(a.Count, rows)))
 			continue
 		}
-		numbers := gather(a.Values[f], numberRows(rows))
+		withNumbers := rows
+		if f.GivesText() {
+			withNumbers = numberRows(rows)
+		}
+		numbers := gather(a.Values[f], withNumbers)
 		add(f.String(), whereFinite(valueList, numbers, numbers))
 		if f.Selects() {
 			add(f.String()+"_t", whereFinite(timeList, gather(a.Times[f], rows), gather(a.Values[f], rows)))
 		}
-		if hasText {
+		if hasText && f.GivesText() {
 			add(f.String()+"_text", spelt(a.Values[f], rows, a.Strings))
 		}
 	}

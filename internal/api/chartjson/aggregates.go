@@ -37,6 +37,10 @@ func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
 				continue
 			}
 			values := a.Values[f][row.From:row.To]
+			if f == chart.Coverage { // a number for text too
+				writeColumn(out, f.String(), "", values, appendValues)
+				continue
+			}
 			if writeColumn(out, f.String(), "", values, valuesOf(row, a.Strings)); !f.Selects() {
 				continue
 			}

@@ -75,8 +75,12 @@ func OfAggregates(a *chart.Aggregates, withText bool) *Table {
 			continue
 		}
 		values := a.Values[f]
+		if f == chart.Coverage { // a number for text too
+			add(Column{Name: f.String()}, func(r chart.Row) Cells { return Cells{Floats: values[r.From:r.To]} })
+			continue
+		}
 		add(Column{Name: f.String()}, func(r chart.Row) Cells { return numbers(r, values) })
-		if (withText || hasText) && chart.SetOf(f).SuitText() {
+		if (withText || hasText) && f.GivesText() {
 			add(Column{Name: f.String() + "_text", Kind: Text}, func(r chart.Row) Cells { return texts(r, values, a.Strings) })
 		}
 		if f.Selects() {

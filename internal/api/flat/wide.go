@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -39,13 +40,13 @@ func textBesideNumbers(all []series.Series) map[series.Series]bool {
 }
 
 // KindsApart returns a table in which a field's text fills no column that its numbers do, but for the first. So both fit in a wide
-// row. The counts and times of text get columns of their own, such as count_text.
+// row. The counts, times and coverage of text get columns of their own, such as count_text.
 func (t *Table) KindsApart() *Table {
 	apart, beside := *t, textBesideNumbers(t.Series)
 	apart.Columns = slices.Clone(t.Columns)
 	var shared []int
 	for i, c := range t.Columns {
-		if i > 0 && (c.Kind == Integer || c.Kind == Time) {
+		if i > 0 && (c.Kind == Integer || c.Kind == Time || c.Name == chart.Coverage.String()) {
 			c.Name += "_text"
 			apart.Columns, shared = append(apart.Columns, c), append(shared, i)
 		}

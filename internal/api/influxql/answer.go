@@ -93,7 +93,7 @@ func writeTable(out io.Writer, tb *plan.Table, b []byte, unit time.Duration) ([]
 			b = append(time.Unix(0, t).In(tb.Zone).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
 		}
 		for _, c := range tb.Cells {
-			b = appendCell(append(b, ','), c, i)
+			b = appendCell(append(b, ','), c.At(i), i)
 		}
 		b = append(b, ']')
 		if _, err := out.Write(b); err != nil {

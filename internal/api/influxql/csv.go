@@ -69,7 +69,7 @@ func writeTableCSV(out *csv.Writer, tb *plan.Table, unit time.Duration) (err err
 	for i := 0; i < len(tb.T) && err == nil; i++ {
 		record = append(record[:2], strconv.FormatInt(tb.T[i]/int64(unit), 10))
 		for _, c := range tb.Cells {
-			record = append(record, csvCell(c, i))
+			record = append(record, csvCell(c.At(i), i))
 		}
 		err = out.Write(record)
 	}

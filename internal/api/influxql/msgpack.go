@@ -73,7 +73,7 @@ func appendPackedRow(b []byte, tb *plan.Table, row int, unit time.Duration) []by
 		b = msgp.AppendString(b, time.Unix(0, tb.T[row]).In(tb.Zone).Format(time.RFC3339Nano))
 	}
 	for _, c := range tb.Cells {
-		b = appendPackedCell(b, c, row)
+		b = appendPackedCell(b, c.At(row), row)
 	}
 	return b
 }

@@ -132,7 +132,11 @@ func (s *session) selectChosen(ctx context.Context, st *ql.SelectStatement, sel 
 	if slices.ContainsFunc(st.Fields, isSample) {
 		return s.selectSamples(ctx, st, sel)
 	}
+	floats := namesOfFloats(st)
 	q, err := s.planTables(ctx, st, sel, plan.Interval{})
+	if err == nil {
+		err = s.AddText(ctx, &q.Statement, floats)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -119,6 +119,16 @@ func selectedNames(st *ql.SelectStatement) (refs []*ql.VarRef) {
 	return refs
 }
 
+// namesOfFloats returns the names that a SELECT list has with ::float.
+func namesOfFloats(st *ql.SelectStatement) (names []string) {
+	ql.WalkFunc(st.Fields, func(n ql.Node) {
+		if ref, ok := n.(*ql.VarRef); ok && ref.Type == ql.Float {
+			names = append(names, ref.Val)
+		}
+	})
+	return names
+}
+
 // markText gives the type string to the bare names that mean text, in WHERE and perhaps in SELECT, and reports whether there are any.
 func (s *session) markText(ctx context.Context, st *ql.SelectStatement, selected bool) (marked bool, err error) {
 	inner := readsStore(st)

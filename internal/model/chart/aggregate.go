@@ -24,6 +24,7 @@ const (
 	Last
 	TimeWeightedMean
 	Increase
+	Coverage
 	P5
 	P10
 	P25
@@ -35,7 +36,8 @@ const (
 )
 
 var functionNames = [numFunctions]string{
-	"count", "sum", "mean", "min", "max", "first", "last", "time_weighted_mean", "increase", "p5", "p10", "p25", "median", "p75", "p90", "p95",
+	"count", "sum", "mean", "min", "max", "first", "last", "time_weighted_mean", "increase", "coverage",
+	"p5", "p10", "p25", "median", "p75", "p90", "p95",
 }
 
 func (f Function) String() string { return functionNames[f] }
@@ -50,7 +52,7 @@ func ParseFunction(name string) (Function, bool) {
 }
 
 // Functions is a set.
-type Functions uint16
+type Functions uint32
 
 // AllFunctions has every function that stored summaries answer.
 const AllFunctions Functions = 1<<TimeWeightedMean - 1
@@ -293,4 +295,7 @@ type Aggregates struct {
 }
 
 // SuitText reports whether a series of text has them all.
-func (s Functions) SuitText() bool { return s&^SetOf(Count, First, Last) == 0 }
+func (s Functions) SuitText() bool { return s&^SetOf(Count, First, Last, Coverage) == 0 }
+
+// GivesText reports whether the function's values are strings in a row of text. Its others are numbers there too.
+func (f Function) GivesText() bool { return f == First || f == Last }

@@ -257,7 +257,7 @@ func (a *aggregation) columns(members []reduced) (f frame, err error) {
 	if op := a.List.Inputs[0].Reducer.Op; op == fold.Top || op == fold.Bottom {
 		a.best(all, members)
 	} else {
-		for _, m := range members {
+		for _, m := range a.List.joinKinds(members) {
 			all[m.input] = a.points(&a.List.Inputs[m.input], m.values)
 		}
 	}

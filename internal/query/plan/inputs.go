@@ -21,6 +21,8 @@ type Input struct {
 	Stages  []Stage
 	// InfluxDB would have integers: from the reducer, and in the end.
 	WholeWindows, Whole bool
+
+	textInput int // if not zero, the place of the same input for the field's text: see Session.AddText
 }
 
 // AllPoints is the reducer of stages that are applied to a raw field.

@@ -172,6 +172,10 @@ func (q *Statement) join(group []chart.Line) (f frame, err error) {
 	}
 	inputs, places := make([]Cells, len(q.List.Inputs)), map[string]int{}
 	for i, in := range q.List.Inputs {
+		if earlier, twice := places[in.Name]; twice && !in.Tag {
+			inputs[i] = inputs[earlier]
+			continue
+		}
 		if !in.Tag {
 			inputs[i].V, places[in.Name] = nulls(len(rows)), i
 			continue

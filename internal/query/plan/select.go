@@ -117,6 +117,7 @@ func (all groups[M]) tables(q *Statement, frameOf func([]M) (frame, error)) ([]T
 			if q.List.GivesText(i) {
 				tb.Cells[i].Strings = &q.session.store.strings
 			}
+			tb.Cells[i].text = q.textBeside(i, inputs)
 		}
 		if q.outer != nil {
 			tb.devices, tb.origins = rows.devices, rows.origins

@@ -28,6 +28,7 @@ type Cells struct {
 	V       []float64
 	Text    []string
 	Strings *spell.Book // if not nil, V has the codes of a field's text
+	text    *Cells      // if not nil, the column has both kinds of a field: see At
 }
 
 // String returns a cell of a column that has Strings, unless it is null.

@@ -16,6 +16,8 @@ type Collector struct {
 	places map[series.Series]Group
 	sheets []groupSheet
 	ends   map[Group][]seriesEnds
+
+	members map[series.Series]int64 // see SetMembers
 }
 
 // Group is how a Collector knows one.

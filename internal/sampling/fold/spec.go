@@ -201,6 +201,8 @@ func (p *Plan) need(r Reducer) (ok bool) {
 	case Durations:
 		p.histogram = true
 		return p.Previous && len(p.Reducers) == 1
+	case coverage:
+		return p.Previous
 	case Cuts:
 		p.kept = Reducer{Op: Earliest, Arg: math.MaxInt32}
 		return !p.Previous && len(p.Reducers) == 1

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -21,6 +22,7 @@ func (c *Collector) Table(out *chart.Aggregates) error {
 	if p.Stored() && p.Functions == out.Functions {
 		m.take = func(r *sheetReader, before int64) { r.copyRounded(out, before) }
 	}
+	var held []exact.Int128 // for the coverage of the group at hand
 	return c.drain(m, func(whole *cell) {
 		whole.tidy(p)
 		out.T = append(out.T, max(whole.T, start))
@@ -29,12 +31,20 @@ func (c *Collector) Table(out *chart.Aggregates) error {
 				out.Count = append(out.Count, whole.Count)
 				continue
 			}
+			if f == chart.Coverage {
+				held = append(held, whole.span)
+				continue
+			}
 			one := whole.result(p, i)
 			if out.Values[f] = append(out.Values[f], one.V); f.Selects() {
 				out.Times[f] = append(out.Times[f], one.T)
 			}
 		}
 	}, func(name series.Series) {
+		if len(held) > 0 {
+			c.appendCoverage(out, name, held)
+			held = held[:0]
+		}
 		out.Rows, from = append(out.Rows, chart.Row{Series: name, From: int32(from), To: int32(len(out.T))}), len(out.T)
 	})
 }

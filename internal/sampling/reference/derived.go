@@ -100,6 +100,7 @@ func (s Signal) States(start, end, hold, minLength int64) (states []State) {
 type HeldWindow struct {
 	chart.Window                   // if it has no points, the results that need one are infinite
 	Durations    map[float64]int64 // of each value
+	Share        *big.Rat          // of the window, in which one holds
 }
 
 // HeldWindows is Aggregate for held values.
@@ -112,7 +113,7 @@ func (s Signal) HeldWindows(start, end, every, hold int64) (windows []HeldWindow
 			first, to := start, state.End
 			if every > 0 {
 				past := new(big.Int).Mod(big.NewInt(from), big.NewInt(every)).Uint64()
-				first, to = from-int64(min(past, uint64(from-start))), from+int64(min(uint64(every)-past, uint64(to-from)))
+				first, to = from-int64(min(past, uint64(from-start))), windowEnd(from, to, every)
 			}
 			if len(windows) == 0 || windows[len(windows)-1].T != first {
 				w := emptyWindow(first)
@@ -122,23 +123,34 @@ func (s Signal) HeldWindows(start, end, every, hold int64) (windows []HeldWindow
 				if len(points) > 0 && points[0].T == first {
 					w, points = points[0], points[1:]
 				}
-				windows, area, span = append(windows, HeldWindow{w, map[float64]int64{}}), new(big.Rat), new(big.Rat)
+				windows, area, span = append(windows, HeldWindow{Window: w, Durations: map[float64]int64{}}), new(big.Rat), new(big.Rat)
 			}
 			w, nanos := &windows[len(windows)-1], new(big.Rat).SetInt(difference(to, from))
 			span.Add(span, nanos)
 			area.Add(area, nanos.Mul(nanos, new(big.Rat).SetFloat64(state.V)))
 			w.Results[chart.TimeWeightedMean].V, _ = new(big.Rat).Quo(area, span).Float64()
 			w.Durations[state.V] += to - from
+			w.Share = new(big.Rat).Quo(span, new(big.Rat).SetInt(difference(windowEnd(first, end, every), first)))
+			w.Results[chart.Coverage].V, _ = w.Share.Float64()
 			from = to
 		}
 	}
 	return withUnheld(windows, slices.Concat(unheld, points))
 }
 
+// windowEnd returns that of the window of a time, cut to a range's end.
+func windowEnd(t, end, every int64) int64 {
+	if every == 0 {
+		return end
+	}
+	past := new(big.Int).Mod(big.NewInt(t), big.NewInt(every)).Uint64()
+	return t + int64(min(uint64(every)-past, uint64(end-t)))
+}
+
 // withUnheld adds the windows that have points, though no value holds in them.
 func withUnheld(windows []HeldWindow, unheld []chart.Window) []HeldWindow {
 	for _, w := range unheld {
-		windows = append(windows, HeldWindow{Window: w})
+		windows = append(windows, HeldWindow{Window: w, Share: new(big.Rat)})
 	}
 	slices.SortFunc(windows, func(a, b HeldWindow) int { return cmp.Compare(a.T, b.T) })
 	return windows

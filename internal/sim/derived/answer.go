@@ -104,7 +104,7 @@ func Decode(text []byte) (Answer, error) {
 	return got, err
 }
 
-var floatMember = regexp.MustCompile(`(^|\.)(v|sum|mean|min|max|first|last|time_weighted_mean)$`)
+var floatMember = regexp.MustCompile(`(^|\.)(v|sum|mean|min|max|first|last|time_weighted_mean|coverage)$`)
 
 func (a Answer) addJSON(s series.Series, name string, member any) {
 	switch member := member.(type) {
@@ -159,6 +159,14 @@ func (q *Question) want(raw []chart.Line) Answer {
 	for name := range all {
 		devices[name.Device] = true
 	}
+	fleet := fleetShares{}
+	add := func(name series.Series, s, binsOf reference.Signal, hold int64) {
+		if !q.Merged {
+			q.addWanted(want, name, s, binsOf, hold)
+		} else if windows := s.HeldWindows(q.Start, q.End, q.Every, hold); len(windows) > 0 {
+			fleet[name.Name] = append(fleet[name.Name], windows)
+		}
+	}
 	for device := range devices {
 		var names [3]series.Series
 		for i, field := range q.Fields {
@@ -166,17 +174,18 @@ func (q *Question) want(raw []chart.Line) Answer {
 		}
 		binsOf := all[names[2]]
 		if !q.Stored {
-			q.addWanted(want, series.Series{Name: derivedName, Device: device}, q.derive(all, names[:]), binsOf, firstHold(q.Hold))
+			add(series.Series{Name: derivedName, Device: device}, q.derive(all, names[:]), binsOf, firstHold(q.Hold))
 			continue
 		}
 		hold := firstHold(q.Hold, q.fieldHold(q.Fields[0]))
 		if q.Kinds != series.OnlyText {
-			q.addWanted(want, names[0], all[names[0]], binsOf, hold)
+			add(names[0], all[names[0]], binsOf, hold)
 		}
 		if q.Kinds != series.OnlyNumbers {
-			q.addWanted(want, names[0].Text(), all[names[0].Text()], binsOf, hold)
+			add(names[0].Text(), all[names[0].Text()], binsOf, hold)
 		}
 	}
+	want.addCoverage(fleet)
 	return want
 }
 

@@ -18,7 +18,7 @@ func (q *Question) HTTP(snapshot string) (path string, body map[string]any) {
 	body = map[string]any{"series": []any{item}, "start": q.Start, "end": q.End, "snapshot": snapshot}
 	if q.Stored {
 		body["series"] = []string{q.selector()}
-		body["type"] = map[series.Kinds]string{series.OnlyNumbers: "number", series.OnlyText: "text"}[q.Kinds]
+		body["type"] = map[series.Kinds]string{series.OnlyNumbers: "number", series.OnlyText: "text", series.NumbersAndText: "all"}[q.Kinds]
 	}
 	setUnlessZero(item, "hold", q.InputHold)
 	if len(q.OwnHolds) > 0 {
@@ -52,7 +52,9 @@ func (q *Question) HTTP(snapshot string) (path string, body map[string]any) {
 	for f := range q.functions().All() {
 		functions = append(functions, f.String())
 	}
-	body["functions"] = functions
+	if body["functions"] = functions; q.Merged {
+		body["by"] = []string{}
+	}
 	return "/api/v1/aggregate", body
 }
 
@@ -143,6 +145,7 @@ func (q *Question) askStates(ctx context.Context, gw Gateway, scope chart.Scope)
 func (q *Question) askAggregate(ctx context.Context, gw Gateway, scope chart.Scope) (Answer, error) {
 	req := &chart.AggregateRequest{Scope: scope, Aggregation: chart.Aggregation{Functions: q.functions()}}
 	req.Every, req.Previous, req.Hold = q.Every, q.Kind == Held, q.Hold
+	req.Grouped = q.Merged
 	if q.Kind == Bins {
 		req.Every, req.Bins = 0, chart.Bins{Of: q.Fields[2], Width: q.Width}
 	}

@@ -2,6 +2,8 @@ package derived
 
 import (
 	"cmp"
+	"maps"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 
@@ -39,7 +41,27 @@ func NewHeld(rng *rand.Rand, devices string, raw []chart.Line, stored *cluster.M
 	if q.Stored {
 		q.Kinds = oneOf(rng, series.OnlyNumbers, series.OnlyText, series.NumbersAndText)
 	}
+	q.Coverage = q.Kind == Held
+	q.Merged = q.Coverage && rng.IntN(3) == 0
 	return q, true
+}
+
+// fleetShares has, for each name, the windows of every series in which a value holds or that has a point.
+type fleetShares map[string][][]reference.HeldWindow
+
+// addCoverage adds the mean of each name's shares.
+func (a Answer) addCoverage(fleet fleetShares) {
+	for name, members := range fleet {
+		sums := map[int64]*big.Rat{}
+		for _, w := range slices.Concat(members...) {
+			sums[w.T] = new(big.Rat).Add(cmp.Or(sums[w.T], new(big.Rat)), w.Share)
+		}
+		for _, t := range slices.Sorted(maps.Keys(sums)) {
+			mean, _ := sums[t].Quo(sums[t], big.NewRat(int64(len(members)), 1)).Float64()
+			a.add(series.Series{Name: name}, "t", t)
+			a.addValues(series.Series{Name: name}, "coverage", mean)
+		}
+	}
 }
 
 // signals has each stored series' points, and the times at which another series ends its value.

@@ -101,6 +101,8 @@ type Question struct {
 
 	Every, Hold, MinLength int64
 	Width                  float64 // of the bins of Fields[2]
+	// A question of the kind Held may also ask for the Coverage, or for only that of all its devices Merged.
+	Coverage, Merged bool
 }
 
 const derivedName = "made"
@@ -179,11 +181,17 @@ func (q *Question) selector() string {
 }
 
 func (q *Question) functions() chart.Functions {
+	functions := chart.AllFunctions
 	switch {
+	case q.Merged:
+		return chart.SetOf(chart.Coverage)
 	case q.Kinds != series.OnlyNumbers:
-		return chart.SetOf(chart.Count, chart.First, chart.Last)
+		functions = chart.SetOf(chart.Count, chart.First, chart.Last)
 	case q.Kind == Held:
-		return chart.AllFunctions | chart.SetOf(chart.TimeWeightedMean)
+		functions |= chart.SetOf(chart.TimeWeightedMean)
 	}
-	return chart.AllFunctions
+	if q.Coverage {
+		functions |= chart.SetOf(chart.Coverage)
+	}
+	return functions
 }
