@@ -70,6 +70,38 @@ pageTest("a dead sensor on another clock feeds nothing, and a hold is stored und
   await declare(cluster, { power: { hold: "" } });
 });
 
+pageTest("on any clocks, just the points that need no hold are drawn, and the rest are asked about", async (page) => {
+  let seed = 7;
+  const chance = (percent: number) => {
+    seed = (seed * 48_271) % 2_147_483_647;
+    return seed % 100 < percent;
+  };
+  for (let round = 0; round < 8; round++) {
+    const minutes = repeat(20, (i) => i).filter(() => chance(70));
+    const clock = (percent: number) => minutes.filter(() => chance(percent));
+    const clocks = {
+      a: clock(chance(50) ? 100 : 70),
+      b: clock(chance(50) ? 100 : 70),
+      c: clock(chance(50) ? 100 : 30),
+    };
+    const fields = Object.entries(clocks);
+    await write(
+      cluster,
+      fields.flatMap(([name, own]) => own.map((minute) => at(minute, `${name}=1`, `R${round}`))),
+    );
+    const times = [...new Set([...clocks.a, ...clocks.b])].filter((t) => fields.every(([, own]) => own[0]! <= t));
+    const sure = times.filter((t) => fields.every(([, own]) => own.includes(t)));
+    const lacking = fields.filter(([, own]) => times.some((t) => !own.includes(t))).map(([name]) => name);
+
+    await visit(page, link({ panel: `{turbine="R${round}"}`, formula: "a + b", where: "c = 1" }));
+    assert.match(await cost(page), new RegExp(`· ${sure.length} raw`), `round ${round}`);
+    const said = (await page.locator(".question span").textContent())!;
+    const [, dropped = 0, names = ""] = /out (\d+) of .* values of (.*) hold/.exec(said) ?? [];
+    const asked = [Number(dropped), names.match(/\b[abc]\b/g) ?? []];
+    assert.deepEqual(asked, [times.length - sure.length, lacking], `round ${round}`);
+  }
+});
+
 pageTest("a curve and a band ask too", async (page) => {
   await write(cluster, [...repeat(60, (i) => at(i, "pitch=1")), ...ramp("pitch", "T2")]);
   await visit(page, link({ panel: "power", against: "pitch" }));

@@ -301,10 +301,10 @@ pageTest("a field with numbers and text has one timeline", async (page) => {
   await check();
 });
 
-/** Writes a field that was the text "1" long ago, and is the number 1 for ten minutes of the hour. */
+/** Writes a field that is the text "1" for the hour's first five minutes, and later the number 1 for ten. */
 async function writeBothKinds(field: string, devices: number) {
   const lines = (value: string, at: number) => repeat(devices, (d) => `fleet,id=T${d} ${field}=${value} ${second(at)}`);
-  await write(cluster, [lines('"1"', -300 * 86_400), lines("0", 0), lines("1", 600), lines("0", 1200)].flat());
+  await write(cluster, [lines('"1"', -300 * 86_400), lines("0", 300), lines("1", 600), lines("0", 1200)].flat());
 }
 
 pageTest("a fleet that once sent a state as text keeps its timelines", async (page) => {
@@ -321,5 +321,5 @@ pageTest("the key keeps a number apart from the same text", async (page) => {
   await visit(page, `panel=stage&states=stage&${HOUR_2010}`);
   await cost(page);
   const key = await page.locator(".states li").allTextContents();
-  assert.deepEqual(key, ['"1" 5m', "0 45m", "1 10m"]);
+  assert.deepEqual(key, ['"1" 10m', "0 40m", "1 10m"]);
 });
