@@ -326,8 +326,8 @@ func TestAMovingCutOffSparesValuesAndFreesSlices(t *testing.T) {
 
 // backedUpSparing is a source's store after a backup, and what the source then held.
 type backedUpSparing struct {
-	files map[string][]byte
-	was   sparing
+	storeState
+	was sparing
 }
 
 func (s *sparing) backUp() backedUpSparing {
@@ -337,7 +337,7 @@ func (s *sparing) backUp() backedUpSparing {
 	for name, points := range s.model {
 		was.model[name] = maps.Clone(points)
 	}
-	return backedUpSparing{h[0].files, was}
+	return backedUpSparing{h[0], was}
 }
 
 // besideSparedBackups runs main on a new cluster of another shape, with some backups of a source that has spared values.
@@ -392,20 +392,11 @@ func TestAStandbyHoldsTheValuesOfItsBackup(t *testing.T) {
 	t.Parallel()
 	besideSparedBackups(t, func(r *rig, past []backedUpSparing) {
 		for i, backup := range past {
-			before := ""
 			r.putStore(backup.files)
 			if i == 0 {
 				r.Must(r.followVia(r.Any()))
-			} else {
-				before = r.topology().Standby.Shown.Backup
 			}
-			r.Await(recoveryLimit, func() error {
-				if sb := r.topology().Standby; sb.Shown.Backup == before || sb.Round != nil {
-					return fmt.Errorf("the standby has yet to show backup %d", i)
-				}
-				return nil
-			})
-			r.Sleep(time.Second)
+			r.awaitShown(backup.made.ID)
 			s := backup.was
 			s.rig = r
 			s.check()
