@@ -27,7 +27,7 @@ Only a range that begins near the cut-off, or a series with no kept point before
 
 ## What I first got wrong
 
-- I meant to log a value only when a run had expired whole. But with a short rule and long windows, merges keep a run across the cut-off for the whole window, so nothing would have been purged. A quarter of a run is now enough.
+- I meant to log a value only when a run had expired whole. But merges could then drop no expired point of a run that crosses the cut-off, as they used to. A quarter of a run is now enough. I did not measure the disk that this saves.
 - Groups move their cut-offs at their own moments. So a taker may refuse points that its giver still keeps, and a standby expires points that its source had not yet. Both would have kept an older value than the right one.
   The taker now spares what it refuses. A backup stores the values as of its own time too, which saves the standby a download of the oldest slices in each round.
 - I took a device in doubt for alive. With shelved slices and a rule for each field, 3 of 44 seeds then kept a dead device's values for as long as other devices had slices of its times.

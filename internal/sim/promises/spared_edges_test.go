@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
@@ -175,6 +178,65 @@ func TestARenameLeavesNoDuePointToHoldUnderTheOldName(t *testing.T) {
 			delete(s.model, fieldOf(0, "flag"))
 			r.Sleep(2 * time.Minute)
 			s.requireStates()
+		})
+	})
+}
+
+func TestASparedValueBesideMarkersReplacementsAndScopes(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, spareShape, func(r *rig) {
+			ended, resumed, replaced, orphan := fieldOf(0, "flag"), fieldOf(1, "flag"), fieldOf(2, "flag"), fieldOf(3, "flag")
+			for d := range 3 {
+				r.send([]reading{{fieldOf(d, "power"), spareSlot(20), "1"}})
+			}
+			r.send([]reading{
+				{ended, spareSlot(1), "1"}, {ended.Stale(), spareSlot(2), "0"},
+				{resumed.Stale(), spareSlot(1), "0"}, {resumed, spareSlot(2), "2"},
+				{replaced, spareSlot(1), "3"},
+				{orphan, spareSlot(1), "4"}, {fieldOf(3, "power").Stale(), spareSlot(20), "0"},
+			})
+			newSparing(r).setRule("flag", 10)
+			require := func(read string, want ...series.Series) {
+				caller, err := (&access.Grant{Name: "reader", Read: []string{read}}).Caller()
+				r.Must(err)
+				scope := chart.Scope{Selectors: []string{"flag"}, Exact: []series.Series{replaced}, Start: spareSlot(12), End: spareSlot(13), Timeout: requestLimit}
+				var got []series.Series
+				r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+					states, err := n.Query.States(access.With(ctx, caller), &chart.StatesRequest{Scope: scope})
+					if err != nil {
+						return err
+					}
+					defer states.Release()
+					for _, row := range states.Rows {
+						if row.To > row.From {
+							got = append(got, row.Series)
+						}
+					}
+					return nil
+				}))
+				if !slices.Equal(got, want) {
+					r.World.Failf("a reader of %s finds values in %v, want %v", read, got, want)
+				}
+			}
+			replace := func(start int64) {
+				r.surely(func(ctx context.Context, n *node.Node) error {
+					rows := eachRow([]chart.Line{{Series: replaced, T: []int64{spareSlot(15)}, V: []float64{5}}})
+					_, err := n.Replace(ctx, &chart.Replacement{Next: rows, Range: &chart.Range{Start: start, End: spareSlot(16)}}, 1<<20)
+					return err
+				})
+			}
+			for range 2 { // the second time, they come from the log
+				require("flag", resumed, replaced)
+				require(`{turbine="T1"}`, resumed)
+				require("power")
+				r.sealVia(r.Any())
+				r.Sleep(time.Minute)
+			}
+			replace(spareSlot(1) + 1)
+			require("flag", resumed, replaced)
+			replace(spareSlot(1))
+			require("flag", resumed)
 		})
 	})
 }
