@@ -219,3 +219,27 @@ func TestAStaleMarkerIsNeverForbiddenOrTooOld(t *testing.T) {
 	s.wantText(s.scrape(writer, "alert", sampleAt(20, staleMarker)), "204")
 	s.wantText(s.scrape(writer, "alert", sampleAt(21, 1), sampleAt(22, staleMarker)), "400", `"refused_count":1`)
 }
+
+// A value that a marker has ended stays so when both have expired, also under another name and in a restored cluster.
+func TestAnExpiredStaleMarkerStillEndsItsValue(t *testing.T) {
+	t.Parallel()
+	s, restored, store := newGuardedSite(t, 1), newGuardedSite(t, 1), "file://"+t.TempDir()
+	s.wantText(s.scrape(rootToken, "ended", sampleAt(0, 1), sampleAt(10, staleMarker)), "204")
+	s.wantText(s.scrape(rootToken, "resumed", sampleAt(0, staleMarker), sampleAt(10, 2)), "204")
+	s.wantText(s.scrape(rootToken, "alive", prompb.Sample{Timestamp: time.Now().UnixMilli(), Value: 3}), "204")
+	s.asRoot("admin", "retention", "--keep", "1d", "--yes")
+	check := func(of *site) {
+		t.Helper()
+		const states = `POST /api/v1/states {"series": [%q], "start": "now-2h", "end": "now-1h"}`
+		of.wantAnswer(0, rootToken, fmt.Sprintf(states, "ended"), "200", `"series":[]`)
+		of.wantAnswer(0, rootToken, fmt.Sprintf(states, "resumed"), "200", `"v":[2]`)
+	}
+	check(s)
+	s.wantText(s.asRoot("admin", "rename", "ended", "--name", "over", "--yes"), "Moved 1 value ")
+	s.asRoot("admin", "rename", "over", "--name", "ended", "--yes")
+	s.asRoot("admin", "rename", `{site="north"}`, "--label", "site=south", "--yes")
+	check(s)
+	s.asRoot("backup", "--to", store)
+	restored.asRoot("restore", "--from", store)
+	check(restored)
+}

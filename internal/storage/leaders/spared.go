@@ -115,6 +115,7 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 		return 0, err
 	}
 	copies, clearing := state.Bestow{}, state.Bestow{Mirror: true, Clock: pick.Clock}
+	moved := 0 // without stale markers
 	for _, v := range values {
 		to, err := renaming.Apply(v.Series)
 		if err != nil {
@@ -123,12 +124,15 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 		if to != v.Series {
 			copies.Values = append(copies.Values, retention.Spared{Series: to, Value: v.Value})
 			clearing.Values = append(clearing.Values, retention.Spared{Series: v.Series})
+			if !series.IsStale(to.Name) {
+				moved++
+			}
 		}
 	}
 	if err := c.Bestow(ctx, copies, cut); err != nil {
 		return 0, err
 	}
-	return len(copies.Values), c.Bestow(ctx, clearing, cut)
+	return moved, c.Bestow(ctx, clearing, cut)
 }
 
 func (c *Client) readSpared(ctx context.Context, cut cluster.Cut, homes cluster.Homes, pick SparedRequest) ([]retention.Spared, error) {
