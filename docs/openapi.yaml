@@ -151,6 +151,7 @@ paths:
       parameters:
         - {name: after, in: query, description: "The last point of an export that broke off, as JSON with name, labels and t.", schema: {type: string}}
         - {name: types, in: query, description: Add the column type., schema: {type: boolean}}
+        - {name: type, in: query, description: "As in the body. With types, stale brings only stale markers.", schema: {type: string, enum: [number, text, all, stale]}}
         - {name: renew, in: query, description: Only keep the snapshot for another 30 s., schema: {type: boolean}}
       requestBody:
         required: true
@@ -754,7 +755,7 @@ components:
       properties:
         name: {type: string}
         labels: {type: object, additionalProperties: {type: string}}
-        type: {type: string, enum: [text], description: Absent for numbers. See reference/text.md.}
+        type: {type: string, enum: [text, stale], description: Absent for numbers. Only an export takes stale. See reference/text.md.}
     Length:
       description: A positive duration such as 10m, or nanoseconds.
       oneOf: [{type: string}, {type: integer, format: int64}]

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/admin"
 )
 
@@ -60,6 +61,8 @@ func TestFieldsAndDeviceLabels(t *testing.T) {
 	s.wantAnswer(0, rootToken, "POST /write m,site=north power=1\nm,site=north mode=\"RUN\"\nm,site=south price=1", "204")
 	reader := s.asRoot("token", "create", "north", "--read", `{site="north"}`)
 	s.wantAnswer(1, reader, "GET /api/v1/fields", "200", `"fields":[{"name":"mode","hold":"1d"},{"name":"power","hold":"1h30m","unit":"MW"}]`)
+	asReader := must(client.New(client.Config{URLs: s.URLs(), Token: reader}))
+	s.wantText(fmt.Sprint(must(asReader.Fields(t.Context(), client.Filter{Selectors: []string{"mode"}})).Fields), "[{mode 1d }]")
 	s.wantAnswer(1, reader, "GET /api/v1/fields?match=price", "200", `"fields":[]`)
 	s.wantAnswer(1, reader, `POST /api/v1/admin/fields {"fields": [{"name": "power", "unit": "W"}]}`, "403")
 }

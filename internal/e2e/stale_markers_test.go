@@ -38,7 +38,8 @@ func (s *site) scrape(token, name string, samples ...prompb.Sample) string {
 	message := must((&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{Labels: labels, Samples: samples}}}).Marshal())
 	req := must(http.NewRequestWithContext(s.t.Context(), http.MethodPost, s.URLs()[0]+"/api/v1/write", strings.NewReader(string(snappy.Encode(nil, message)))))
 	req.Header.Set("Authorization", "Bearer "+token)
-	resp := must(http.DefaultClient.Do(req))
+	resp, err := http.DefaultClient.Do(req)
+	s.check(err)
 	defer resp.Body.Close()
 	return fmt.Sprintf("%d, %s replays, %s skipped%s", resp.StatusCode,
 		resp.Header.Get("X-Shardline-Replays"), resp.Header.Get("X-Shardline-Skipped"), must(io.ReadAll(resp.Body)))

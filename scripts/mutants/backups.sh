@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # What a backup or a restore may take on trust.
 mutant backup-checked backup/create.go 'if err := a.checkStored(ctx, c); err != nil {' 'if err := error(nil); err != nil {' ./internal/sim/promises -run StoreLacksPart
-mutant restore-partial gateway/snapshot.go 'q.cut == nil && then.Restore.Unfinished' 'false' ./internal/sim/promises -run WholeOrAbandoned
+mutant restore-partial gateway/snapshot.go 'then.Restore.Unfinished' 'false' ./internal/sim/promises -run WholeOrAbandoned
 mutant restore-erased storage/home/adopt.go 'stats.LastDelete > 0 ||' '' ./internal/sim/promises -run DeletedInBetween
 mutant store-rot backup/judge.go 'return store.Unreadable(failure)' 'return failure' ./internal/sim/promises -run CannotBeRead
 mutant store-outage backup/judge.go 'rt.Now()-since > patience' 'rt.Now() > since' ./internal/sim/promises -run FailForAWhile

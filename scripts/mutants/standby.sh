@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # What keeps a standby's answers those of one whole backup.
-mutant standby-frozen gateway/snapshot.go 'q.cut == nil && then.StandbyRound() != nil' 'false' ./internal/sim/promises -run AStandbyShows/steady
+mutant standby-frozen gateway/snapshot.go 'then.StandbyRound() != nil' 'false' ./internal/sim/promises -run AStandbyShowsOneWholeBackup/steady
 mutant standby-first gateway/snapshot.go 'then.Standby.Shown.Backup == ""' 'then.Standby.Shown.Backup == "" && then.Standby.Round != nil' ./internal/sim/promises -run AStandbyShows/steady
 mutant standby-pin storage/home/floor.go 'r.holdShownEdition()' '' ./internal/sim/promises -run StandbyOutlasts
 mutant standby-strayed backup/standby_round.go 'goal, round.Goal.Backup != ""' 'goal, false' ./internal/sim/promises -run StandbyOutlasts

@@ -23,7 +23,9 @@ const (
 	episodeEvery  = history / alertEpisodes
 )
 
-func episodeStart(i int) int64 { return sim.Epoch.Add(time.Duration(i)*episodeEvery - history).UnixNano() }
+func episodeStart(i int) int64 {
+	return sim.Epoch.Add(time.Duration(i)*episodeEvery - history).UnixNano()
+}
 
 // writeEpisode returns once its point and its marker are stored, in either order.
 func (r *rig) writeEpisode(d, i int) {
