@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
+	"strings"
 
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
@@ -39,7 +42,7 @@ type CopyOptions struct {
 // Copy writes an answer of any size to w, as one document or table. It asks for pages as AggregatePages does. If one fails
 // after others were written, it ends the output so that a reader fails too.
 func (c *Client) Copy(ctx context.Context, w io.Writer, q Query, opts CopyOptions) error {
-	p, out := q.pager(), &joiner{to: w, format: opts.Format}
+	p, out := q.pager(), &joiner{to: w, format: opts.Format, timeHeading: timeHeadingOf(q)}
 	p.sameColumns = opts.Format >= FlatCSV
 	if opts.Format < FlatCSV {
 		p.step = 0 // these have each series once
@@ -85,6 +88,17 @@ func (o CopyOptions) call(q Query, scope Scope, p *pager) (*call, error) {
 	return body.call("/api/v1/table/"+kind+"?"+params.Encode(), "")
 }
 
+// timeHeadingOf returns the column in which a CSV table has the marks of its ends, or "" if it has none.
+func timeHeadingOf(q Query) string {
+	switch kind, body := q.bodyFor(Scope{}); {
+	case body.Bins != Bins{}:
+		return ""
+	case kind == "states" && body.Every == nil:
+		return "start"
+	}
+	return "time"
+}
+
 // joiner writes pages as one answer. A single page stays as it is, byte for byte.
 type joiner struct {
 	to     io.Writer
@@ -94,6 +108,8 @@ type joiner struct {
 
 	begun, hasSeries bool
 	headings         string
+	timeHeading      string
+	rows             flat.EndMarker
 	stream           *ipc.Writer
 	schema           *arrow.Schema
 }
@@ -133,17 +149,31 @@ func (j *joiner) join(page []byte) (err error) {
 		}
 		page, j.hasSeries = list, j.hasSeries || len(list) > 0
 	case FlatCSV:
-		headings, rows, _ := bytes.Cut(page, []byte("\n"))
-		if !j.begun {
-			j.headings = string(headings)
-		} else if page = rows; j.headings != string(headings) {
-			return errOtherColumns
-		}
+		return j.joinCSV(page)
 	}
 	if j.begun = true; err == nil {
 		_, err = j.to.Write(page)
 	}
 	return err
+}
+
+func (j *joiner) joinCSV(page []byte) error {
+	firstLine, rows, _ := bytes.Cut(page, []byte("\n"))
+	headings := string(firstLine)
+	if !j.begun {
+		cells, err := csv.NewReader(strings.NewReader(headings)).Read()
+		if err == nil {
+			_, err = fmt.Fprintln(j.to, headings)
+		}
+		if err != nil {
+			return err
+		}
+		j.begun, j.headings, j.rows = true, headings, flat.EndMarker{To: j.to, Column: slices.Index(cells, j.timeHeading)}
+	}
+	if j.headings != headings {
+		return errOtherColumns
+	}
+	return j.rows.Write(rows)
 }
 
 func (j *joiner) joinArrow(page []byte) error {
@@ -175,7 +205,9 @@ func (j *joiner) close() (err error) {
 		_, err = j.to.Write(j.first)
 	case j.format == JSON:
 		_, err = io.WriteString(j.to, "]}\n")
-	case j.format != FlatCSV:
+	case j.format == FlatCSV:
+		err = j.rows.Close()
+	default:
 		err = cmp.Or(j.stream, ipc.NewWriter(j.to, ipc.WithSchema(j.schema))).Close()
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -170,12 +171,21 @@ func TestPagesAddUpToTheWholeAnswerAtOneSnapshot(t *testing.T) {
 	}
 }
 
+var markedTime = regexp.MustCompile(`"(\d{4}-[-:.\dT]+Z)"`)
+
 func rowsOf(answer string, format client.Format) (rows []string) {
 	switch format {
 	case client.Arrow, client.FlatArrow:
 		return arrowLines(answer)
 	case client.FlatCSV:
-		return strings.Split(answer, "\n")
+		// Pages may come in another order, so the marks of the ends count by their places.
+		for i, row := range strings.Split(answer, "\n") {
+			if markedTime.MatchString(row) {
+				rows = append(rows, fmt.Sprint("a mark in line ", i))
+			}
+			rows = append(rows, markedTime.ReplaceAllString(row, "$1"))
+		}
+		return rows
 	default:
 		var whole struct{ Series []json.RawMessage }
 		for _, one := range must(&whole, json.Unmarshal([]byte(answer), &whole)).Series {

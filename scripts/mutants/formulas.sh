@@ -14,4 +14,4 @@ mutant stored-hold gateway/scan.go 'it.Limit(with, q.metadata,' 'it.Limit(with, 
 mutant coverage-members sampling/fold/coverage.go 'max(1, c.members[group])' 'min(1, c.members[group]+1)' ./internal/gateway -run HeldValuesEqualTheModel
 mutant influxql-both-kinds query/plan/kinds.go 'if q.Sel.Over != nil {' 'if true {' ./internal/e2e -run AWordMarksAnOutage
 mutant export-rows api/arrowio/export.go 'if s == e.series && as' 'if len(e.t) == 0 && s == e.series && as' ./internal/e2e -run KeepsItsBytes
-mutant table-marks api/flat/csv.go 'c.rows == 2 {' 'c.rows == 0 {' ./internal/e2e -run CutShortIsNotImported
+mutant table-marks api/flat/marks.go 'm.writeLatest(!m.begun)' 'm.writeLatest(false)' ./internal/e2e -run CutShortIsNotImported

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"io"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,25 +12,24 @@ import (
 
 const csvChunkBytes = 64 << 10
 
-// csvWriter shows whether its table is whole: the times of the first and last rows are in quotes, unless they are one row.
-// To a reader of CSV, quotes change nothing.
 type csvWriter struct {
-	to     io.Writer
-	layout *Layout
-	zone   *time.Location
-	text   []byte // that has not been written
-	naming []byte
-
-	rows             int
-	timeFrom, timeTo int // of the latest row, in text
+	out      EndMarker
+	layout   *Layout
+	zone     *time.Location
+	headings []byte // until they are written
+	text     []byte // the rows that have not been
+	naming   []byte
 }
 
 func newCSVWriter(w io.Writer, l *Layout, zone *time.Location) *csvWriter {
-	c := &csvWriter{to: w, layout: l, zone: cmp.Or(zone, time.UTC)}
-	for _, heading := range l.Headings() {
-		c.text = append(appendText(c.text, heading), ',')
+	c, headings := &csvWriter{out: EndMarker{To: w, Column: -1}, layout: l, zone: cmp.Or(zone, time.UTC)}, l.Headings()
+	for _, heading := range headings {
+		c.headings = append(appendText(c.headings, heading), ',')
 	}
-	c.text[len(c.text)-1] = '\n'
+	c.headings[len(c.headings)-1] = '\n'
+	if l.Columns[0].Kind == Time {
+		c.out.Column = len(headings) - len(l.Columns)
+	}
 	return c
 }
 
@@ -44,35 +42,20 @@ func (c *csvWriter) Write(b *Block) error {
 		c.naming = append(c.naming, ',')
 	}
 	for row := range b.Rows {
-		if c.rows++; c.rows == 2 {
-			c.markLatest()
-		}
-		if len(c.text) >= csvChunkBytes {
-			if err := c.flush(); err != nil {
-				return err
-			}
-		}
 		c.text = append(c.text, c.naming...)
-		c.timeFrom = len(c.text)
 		for i := range b.Cells {
 			if at, found := b.Cells[i].find(row); found {
 				c.appendCell(&c.layout.Columns[i], &b.Cells[i], at)
 			}
-			if i == 0 {
-				c.timeTo = len(c.text)
-			}
 			c.text = append(c.text, ',')
 		}
-		c.text[len(c.text)-1] = '\n'
+		if c.text[len(c.text)-1] = '\n'; len(c.text) >= csvChunkBytes {
+			if err := c.flush(); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
-}
-
-// markLatest quotes that row's time, if it has one.
-func (c *csvWriter) markLatest() {
-	if c.layout.Columns[0].Kind == Time && c.timeTo > c.timeFrom {
-		c.text = slices.Insert(slices.Insert(c.text, c.timeTo, '"'), c.timeFrom, '"')
-	}
 }
 
 func (c *csvWriter) appendCell(column *Column, cells *Cells, row int) {
@@ -97,16 +80,22 @@ func (c *csvWriter) appendCell(column *Column, cells *Cells, row int) {
 }
 
 func (c *csvWriter) flush() error {
-	_, err := c.to.Write(c.text)
+	if c.headings != nil {
+		if _, err := c.out.To.Write(c.headings); err != nil {
+			return err
+		}
+		c.headings = nil
+	}
+	err := c.out.Write(c.text)
 	c.text = c.text[:0]
 	return err
 }
 
 func (c *csvWriter) Close() error {
-	if c.rows > 1 {
-		c.markLatest()
+	if err := c.flush(); err != nil {
+		return err
 	}
-	return c.flush()
+	return c.out.Close()
 }
 
 // AppendValue writes the shortest text that reads back as the same float64.
