@@ -27,5 +27,5 @@ mutant export-renew ../client/export.go '< forgottenAfter }' '< 0 }' ./client -r
 mutant export-hold gateway/export.go 'return gw.cfg.Home.Hold(ctx, q.cut)' 'return nil' ./internal/sim/promises -run RenewedSnapshot
 mutant repeat-waived storage/home/replace.go 'req.Repeat && untried' 'false && untried' ./internal/e2e -run ThatTheClientRepeats
 mutant repeat-not-waived storage/home/replace.go 'req.Repeat && untried' 'req.Repeat || untried' ./internal/e2e -run ThatTheClientRepeats
-mutant revoke-version api/accounts/grants.go 'Checked: true, Version: trace' 'Version: trace' ./internal/api/accounts -run LateRevocation
+mutant revoke-version api/accounts/grants.go 'Key: old.Key, Value: value, Checked: true' 'Key: old.Key, Value: value' ./internal/api/accounts -run LateRevocation
 mutant repeat-restart storage/state/snapshot.go 's.lastReplace = s.LastDelete' 's.lastReplace = 0' ./internal/storage/state -run WaivesNo
