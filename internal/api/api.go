@@ -237,9 +237,9 @@ func (s *server) route(path, method string, needs role, within time.Duration, se
 		if needs == reader && err != nil && asFailure(err).status == http.StatusServiceUnavailable {
 			err = withUnreachable(err, s.scopeAsked(w, r))
 		}
-		if err == nil && caller != access.Unlimited {
+		if err == nil {
 			r = r.WithContext(access.With(admission.WithHeld(r.Context(), held), caller)) // queries and writes take their scopes from there
-			w.request, w.client = r, clientOf(r)
+			w.request, w.caller, w.client = r, caller, clientOf(r)
 		}
 		if err == nil && method != "" && r.Method != method && (method != "GET" || r.Method != "HEAD") {
 			w.Header().Set("Allow", method)
@@ -263,7 +263,7 @@ func (s *server) route(path, method string, needs role, within time.Duration, se
 // aboutAll keeps a route that tells of all series from those who may read only some.
 func aboutAll(serve handler) handler {
 	return func(w *response, r *http.Request) error {
-		if access.From(r.Context()).Readable != nil {
+		if w.caller.Readable != nil {
 			return failf(http.StatusForbidden, "%.100s tells of all series, so it needs a token that may read them all", r.URL.Path)
 		}
 		return serve(w, r)

@@ -25,7 +25,7 @@ const (
 // clientOf names the sender by its token or else its address, for fair queueing and for operators. Users behind one proxy are told apart by a header.
 func clientOf(r *http.Request) string {
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	if caller := access.From(r.Context()); caller.Named {
+	if caller, err := access.From(r.Context()); err == nil && caller.Named {
 		host = caller.Name
 	}
 	if name := cmp.Or(r.Header.Get("X-Shardline-Client"), r.Header.Get("X-Grafana-User")); name != "" {

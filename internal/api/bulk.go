@@ -94,7 +94,7 @@ func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *p
 	defer cancel()
 	homes := s.homes()
 	l := &loader{
-		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database, scope: s.scopeOf(r),
+		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database, scope: w.caller.Writable,
 		homes: homes, waiting: make([]*load, homes.Count), flying: make([]bool, homes.Count), landed: make(chan *load),
 	}
 	err = l.read()

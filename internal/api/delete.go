@@ -92,7 +92,7 @@ func (s *server) delete(w *response, r *http.Request) error {
 		if d.DryRun {
 			return s.Delete(r.Context(), d, progress)
 		}
-		log := s.Log.With("what", "delete", "who", access.From(r.Context()).Name, "from", r.RemoteAddr, "id", d.ID, "selectors", d.Selectors,
+		log := s.Log.With("what", "delete", "who", access.NameIn(r.Context()), "from", r.RemoteAddr, "id", d.ID, "selectors", d.Selectors,
 			"exact", len(d.Exact), "first_exact", d.Exact[:min(len(d.Exact), 3)], "start", d.Start, "end", d.End)
 		log.Info("administrative change asked for")
 		end := s.Trail.Begin(r.Context(), r.RemoteAddr, "delete", spellOut(&chart.Scope{Selectors: d.Selectors, Exact: d.Exact, Start: d.Start, End: d.End}))

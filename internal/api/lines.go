@@ -66,7 +66,7 @@ func (s *server) writeLines(ctx context.Context, w *response, r *http.Request, p
 	if err != nil {
 		return err
 	}
-	opts.Scope, opts.Now = s.scopeOf(r), s.Runtime.Wall().UnixNano()
+	opts.Scope, opts.Now = w.caller.Writable, s.Runtime.Wall().UnixNano()
 	if p.Unchecked != nil {
 		p.Unchecked.AllOrNone = opts.allOrNone
 	}

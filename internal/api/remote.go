@@ -88,7 +88,7 @@ func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, 
 		return err
 	}
 	defer in.close()
-	in.req.Cost, in.post, m.scope, m.markers = writeCost(r), p, s.scopeOf(r), !s.LacksMarkers()
+	in.req.Cost, in.post, m.scope, m.markers = writeCost(r), p, w.caller.Writable, !s.LacksMarkers()
 	if m.data, err = s.readSnappy(ctx, in, r.ContentLength); err != nil {
 		return err
 	}

@@ -109,7 +109,7 @@ func (s *server) recordReplacement(r *http.Request, scope *chart.Scope) (end fun
 	if reason := r.URL.Query().Get("reason"); reason != "" {
 		detail = fmt.Sprintf("%.300q, %s", reason, detail)
 	}
-	log := s.Log.With("what", "replace", "who", access.From(r.Context()).Name, "from", r.RemoteAddr, "series", len(scope.Exact), "detail", fmt.Sprintf("%.1000s", detail))
+	log := s.Log.With("what", "replace", "who", access.NameIn(r.Context()), "from", r.RemoteAddr, "series", len(scope.Exact), "detail", fmt.Sprintf("%.1000s", detail))
 	log.Info("administrative change asked for")
 	record := s.Trail.Begin(r.Context(), r.RemoteAddr, "replace", detail)
 	return func(err error) {

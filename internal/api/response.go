@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/socket"
@@ -31,6 +32,7 @@ type response struct {
 	control *http.ResponseController
 	status  int
 	request *http.Request
+	caller  *access.Caller // once the guard has admitted it
 	meter   meter
 	held    *measured // nil unless the answer must state its length
 	// unread is the request's body, while some of it may be on its way.

@@ -11,9 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
-	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/socket"
 )
 
@@ -24,9 +22,6 @@ type post struct {
 	lines  lines
 	inLine bool // which then sees to it if its sender has left
 }
-
-// scopeOf returns the series that a request may write.
-func (s *server) scopeOf(r *http.Request) series.Scope { return access.From(r.Context()).Writable }
 
 // knownHomes returns where writes go, once the node knows its cluster.
 func (s *server) knownHomes() cluster.Homes {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"testing"
 
@@ -22,7 +21,7 @@ func TestAPlanThatIsOverBudgetIsPricedNextTime(t *testing.T) {
 	w.run(t, func() {
 		w.nodes[0].do(func() {
 			gw := w.nodes[0].gateway
-			_, err := gw.Chart(context.Background(), &chart.Request{Scope: chart.Scope{Selectors: []string{chart.EverySeries}, End: 9000}, Method: chart.LTTB, Points: 3000})
+			_, err := gw.Chart(asAdmin, &chart.Request{Scope: chart.Scope{Selectors: []string{chart.EverySeries}, End: 9000}, Method: chart.LTTB, Points: 3000})
 			kinds := gw.costs.kinds.Values()
 			if !cluster.Is(err, cluster.OverBudget) || len(kinds) != 1 || kinds[0].planned.Bytes < 64*count {
 				w.Failf("after %v, the costs are %+v", err, kinds)

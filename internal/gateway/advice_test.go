@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -50,7 +49,7 @@ func TestWhatARefusalProposesFitsAnAggregate(t *testing.T) {
 	w.addLate(600, 11, 400, func(i int) bool { return i%11 == 5 })
 	req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Windows: chart.Windows{Every: 2}, Functions: chart.AllFunctions}}
 	aggregate := func() (err error) {
-		w.nodes[0].do(func() { _, err = w.nodes[0].gateway.Aggregate(context.Background(), req) })
+		w.nodes[0].do(func() { _, err = w.nodes[0].gateway.Aggregate(asAdmin, req) })
 		return err
 	}
 	w.run(t, func() {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"math"
 	"slices"
 	"testing"
@@ -18,7 +17,7 @@ import (
 func (n *testNode) aggregate(req *chart.AggregateRequest) (err error) {
 	n.do(func() {
 		var got *chart.Aggregates
-		got, err = n.gateway.Aggregate(context.Background(), req)
+		got, err = n.gateway.Aggregate(asAdmin, req)
 		if err != nil {
 			return
 		}
@@ -65,7 +64,7 @@ func (w *world) erase(s *stored) {
 
 func (n *testNode) checkNeighbours(req *chart.Request) {
 	n.do(func() {
-		got, err := n.gateway.Chart(context.Background(), req)
+		got, err := n.gateway.Chart(asAdmin, req)
 		if err != nil {
 			n.w.Failf("%+v: %v", req, err)
 			return

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"runtime"
@@ -76,7 +75,7 @@ func (w *world) measure(b *testing.B, req *chart.Request) (cost chart.Cost, peak
 	err := w.Run(func() {
 		done := false
 		n.process.Go(func() {
-			answer, err := n.gateway.Chart(context.Background(), req)
+			answer, err := n.gateway.Chart(asAdmin, req)
 			done = true
 			if err != nil {
 				w.Failf("%v", err)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -49,7 +48,7 @@ func burstOfAllSizes(t *testing.T, seed uint64, load float64) []*boardSize {
 		n := w.nodes[w.rng.IntN(nodes)]
 		n.process.Go(func() {
 			began := w.Now()
-			answer, err := n.gateway.Chart(context.Background(), request(s.name, 30*s.slices))
+			answer, err := n.gateway.Chart(asAdmin, request(s.name, 30*s.slices))
 			if s.waits = append(s.waits, w.Now()-began); err != nil {
 				s.failed++
 				return

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"slices"
 	"strconv"
 	"testing"
@@ -53,7 +52,7 @@ func TestThreeTimesCapacity(t *testing.T) {
 			ask := func(n *testNode) {
 				req, began := exactRequest(w, w.rng.IntN(boards)), w.Now()
 				req.Client = strconv.Itoa(w.rng.IntN(c.clients))
-				answer, err := n.gateway.Chart(context.Background(), req)
+				answer, err := n.gateway.Chart(asAdmin, req)
 				switch {
 				case cluster.Is(err, cluster.Overloaded):
 					refusals = append(refusals, w.Now()-began)

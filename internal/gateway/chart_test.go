@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -251,10 +250,10 @@ func TestBudget(t *testing.T) {
 	}
 	priced := func(req *chart.Request) (err error) {
 		w.nodes[0].do(func() {
-			q, _ := w.nodes[0].gateway.begin(t.Context(), &req.Scope)
+			q, _ := w.nodes[0].gateway.begin(asAdmin, &req.Scope)
 			defer q.end()
 			q.cut, q.spec.Method, q.spec.Points = w.cut, req.Method, req.Points
-			_, _, err = q.plan(context.Background())
+			_, _, err = q.plan(asAdmin)
 		})
 		return err
 	}
@@ -325,7 +324,7 @@ func TestListAndExport(t *testing.T) {
 		w.nodes[1].process.Pause()
 		n.do(func() {
 			scope := &chart.Scope{Start: 77_777, End: math.MaxInt64}
-			_, names, err := n.gateway.Series(context.Background(), scope, 7)
+			_, names, err := n.gateway.Series(asAdmin, scope, 7)
 			if err != nil || !slices.EqualFunc(names, byName[:7], func(a series.Series, b *stored) bool { return a == b.view.Series }) {
 				w.Failf("listed %v, %v", names, err)
 			}
@@ -333,7 +332,7 @@ func TestListAndExport(t *testing.T) {
 			var gotT, wantT []int64
 			var gotV, wantV []float64
 			var gotNames, wantNames []series.Series
-			err = n.gateway.Export(context.Background(), scope, func(string) error { return nil }, func(s series.Series, t []int64, v []float64) error {
+			err = n.gateway.Export(asAdmin, scope, func(string) error { return nil }, func(s series.Series, t []int64, v []float64) error {
 				gotNames, gotT, gotV = append(gotNames, s), append(gotT, t...), append(gotV, v...)
 				n.process.Sleep(time.Second)
 				if w.holds != 1 {
@@ -373,7 +372,7 @@ func TestListingOfUnevenGroups(t *testing.T) {
 	w.run(t, func() {
 		w.nodes[0].do(func() {
 			for _, limit := range []int{1, 1024, 1025, 5000, 9000, math.MaxInt} {
-				_, got, err := w.nodes[0].gateway.Series(context.Background(), &chart.Scope{End: 9}, limit)
+				_, got, err := w.nodes[0].gateway.Series(asAdmin, &chart.Scope{End: 9}, limit)
 				if err != nil || !slices.Equal(got, want[:min(limit, len(want))]) {
 					w.Failf("limit %d: got %d series, %v", limit, len(got), err)
 				}
@@ -395,7 +394,7 @@ func TestListingOfLongNamesIsPricedByTheirBytes(t *testing.T) {
 		w.nodes[0].do(func() {
 			gw := w.nodes[0].gateway
 			for _, limit := range []int{1, 2000, count, count} {
-				got, err := gw.List(context.Background(), &chart.Scope{End: 9}, limit)
+				got, err := gw.List(asAdmin, &chart.Scope{End: 9}, limit)
 				if err != nil || !slices.Equal(got.Series, want[:limit]) {
 					w.Failf("limit %d: %v", limit, err)
 					return
@@ -406,7 +405,7 @@ func TestListingOfLongNamesIsPricedByTheirBytes(t *testing.T) {
 				got.Release()
 			}
 			var exported []series.Series
-			err := gw.Export(context.Background(), &chart.Scope{End: 9}, func(string) error { return nil }, func(s series.Series, _ []int64, _ []float64) error {
+			err := gw.Export(asAdmin, &chart.Scope{End: 9}, func(string) error { return nil }, func(s series.Series, _ []int64, _ []float64) error {
 				exported = append(exported, s)
 				return nil
 			})

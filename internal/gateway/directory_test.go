@@ -19,7 +19,7 @@ func (n *testNode) finds(selector string, want int) (requests int, took time.Dur
 	n.do(func() {
 		began := n.w.Now()
 		req := &chart.Request{Scope: chart.Scope{Selectors: []string{selector}, End: 10}, Method: chart.LTTB, Points: 5}
-		answer, err := n.gateway.Chart(context.Background(), req)
+		answer, err := n.gateway.Chart(asAdmin, req)
 		if err != nil || len(answer.Lines) != want {
 			n.w.Failf("%s: got %+v and %v, want %d series", selector, answer, err, want)
 			return
@@ -82,7 +82,7 @@ func TestAnExpiredTokenIsNotAnsweredFromNewerLabels(t *testing.T) {
 			w.Main().Sleep(labels.RefreshSpacing)
 			w.nodes[0].do(func() {
 				scope := chart.Scope{Selectors: []string{`power{id="3"}`}, End: 10, Snapshot: token}
-				answer, err := w.nodes[0].gateway.Chart(context.Background(), &chart.Request{Scope: scope, Method: chart.LTTB, Points: 5})
+				answer, err := w.nodes[0].gateway.Chart(asAdmin, &chart.Request{Scope: scope, Method: chart.LTTB, Points: 5})
 				if !cluster.Is(err, cluster.SnapshotExpired) {
 					w.Failf("on %d nodes got %+v and %v, want an expired snapshot", nodes, answer, err)
 				}
@@ -106,7 +106,7 @@ func TestScoutsFetchTheirListsOnceBeforeAnyQuery(t *testing.T) {
 	w := labeledWorld(100)
 	w.run(t, func() {
 		for _, n := range w.nodes {
-			n.process.Go(func() { n.gateway.Run(context.Background()) })
+			n.process.Go(func() { n.gateway.Run(asAdmin) })
 		}
 		w.Main().Sleep(time.Minute)
 		want := len(w.topo.Groups[0].Replicas) * len(w.topo.Groups)
@@ -144,7 +144,7 @@ func TestAGroupGetsOnlyTheSelectorsThatMayMatchThere(t *testing.T) {
 			w.nodes[0].finds(`power{id="3"}`, 1)
 			w.Main().Sleep(labels.RefreshSpacing)
 			w.nodes[0].do(func() {
-				answer, err := w.nodes[0].gateway.Chart(context.Background(), req)
+				answer, err := w.nodes[0].gateway.Chart(asAdmin, req)
 				if err != nil || len(answer.Lines) != 20 {
 					w.Failf("got %+v and %v, want 20 series", answer, err)
 					return

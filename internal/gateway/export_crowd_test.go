@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"math"
 	"testing"
 	"time"
@@ -26,7 +25,7 @@ func exportHeldUp(t *testing.T, wait time.Duration, how func(n *testNode, held b
 	w.run(t, func() {
 		n, scope := w.nodes[0], &chart.Scope{Start: math.MinInt64, End: math.MaxInt64}
 		n.do(func() {
-			err = n.gateway.Export(context.Background(), scope, func(string) error { return nil }, func(series.Series, []int64, []float64) error {
+			err = n.gateway.Export(asAdmin, scope, func(string) error { return nil }, func(series.Series, []int64, []float64) error {
 				if missing--; missing == 10 {
 					holdUp(true)
 					n.process.Go(func() {

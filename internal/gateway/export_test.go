@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"math"
 	"slices"
 	"testing"
@@ -29,7 +28,7 @@ func (n *testNode) exportAll(between func()) (whole bool, err error) {
 	var gotV, wantV []float64
 	n.do(func() {
 		scope := &chart.Scope{Start: math.MinInt64, End: math.MaxInt64}
-		err = n.gateway.Export(context.Background(), scope, func(string) error { return nil }, func(_ series.Series, t []int64, v []float64) error {
+		err = n.gateway.Export(asAdmin, scope, func(string) error { return nil }, func(_ series.Series, t []int64, v []float64) error {
 			gotT, gotV = append(gotT, t...), append(gotV, v...)
 			between()
 			return nil
@@ -88,7 +87,7 @@ func TestAnExportGoesOnAfterAPoint(t *testing.T) {
 			next := done
 			w.nodes[0].do(func() {
 				scope := &chart.Scope{End: math.MaxInt64, After: after}
-				err := w.nodes[0].gateway.Export(context.Background(), scope, func(string) error { return nil }, func(s series.Series, t []int64, _ []float64) error {
+				err := w.nodes[0].gateway.Export(asAdmin, scope, func(string) error { return nil }, func(s series.Series, t []int64, _ []float64) error {
 					if next >= count*points || s != w.stored[next/points].view.Series || t[0] != int64(next%points) {
 						w.Failf("after %d points, %v came from %d on in place of point %d", done, s, t[0], next)
 					}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -73,7 +72,7 @@ func (w *world) addCutTurbine(id int) (line reference.Line, calm []bool) {
 func (n *testNode) foldRows(req fold.Request) (rows []fold.Row, err error) {
 	n.do(func() {
 		var got *fold.Answer
-		if got, err = n.gateway.Fold(context.Background(), &req); err == nil {
+		if got, err = n.gateway.Fold(asAdmin, &req); err == nil {
 			rows = got.Rows
 			got.Release()
 		}

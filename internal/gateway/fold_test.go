@@ -30,7 +30,7 @@ func (n *testNode) fold(req *fold.Request) (cost chart.Cost, err error) {
 		}
 		req.Spec = awkward.WithinBudget(req.Spec, all, req.Start, req.End)
 		var got *fold.Answer
-		if got, err = n.gateway.Fold(context.Background(), req); err != nil {
+		if got, err = n.gateway.Fold(asAdmin, req); err != nil {
 			return
 		}
 		defer got.Release()
@@ -174,7 +174,7 @@ func TestAFoldsQuoteEndsOnceItIsSureToBeRefused(t *testing.T) {
 		}
 		w.nodes[0].do(func() {
 			ask := &wire.FoldRequest{Spec: wire.FoldSpecOf(&req.Spec), End: req.End, Quote: true, Selectors: req.Selectors, Homes: []wire.FoldAsk{{}}}
-			reply, _, err := w.nodes[0].gateway.cfg.Endpoint.Call(context.Background(), w.topo.Groups[0].Replicas[0], wire.FoldMethod, wire.Encode(ask))
+			reply, _, err := w.nodes[0].gateway.cfg.Endpoint.Call(asAdmin, w.topo.Groups[0].Replicas[0], wire.FoldMethod, wire.Encode(ask))
 			if err != nil || reply.Results[0].Err == nil || reply.Results[0].Err.Code != cluster.OverBudget {
 				w.Failf("the home replica did not stop by itself: %+v, %v", reply, err)
 			}

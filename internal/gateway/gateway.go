@@ -207,8 +207,12 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 		}
 	}
+	caller, err := access.From(ctx)
+	if err != nil {
+		return nil, err
+	}
 	q := &query{
-		gw: gw, scope: scope, readable: access.From(ctx).Readable, spec: stitch.Spec{Start: scope.Start, End: scope.End},
+		gw: gw, scope: scope, readable: caller.Readable, spec: stitch.Spec{Start: scope.Start, End: scope.End},
 		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(), words: new(lexicon), traffic: new(traffic),
 	}
 	q.nodes = gw.cfg.Scatter.NewSession(observer{q})

@@ -362,7 +362,7 @@ func (n *testNode) chart(req *chart.Request) (cost chart.Cost, took time.Duratio
 	n.do(func() {
 		began := n.w.Now()
 		var answer *chart.Answer
-		answer, err = n.gateway.Chart(context.Background(), req)
+		answer, err = n.gateway.Chart(asAdmin, req)
 		took = n.w.Now() - began
 		if err == nil {
 			if wrong := n.w.compare(req, answer); wrong != nil {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"regexp"
@@ -47,7 +46,7 @@ func TestLatePointsGoToTheSlices(t *testing.T) {
 		}
 		w.nodes[1].do(func() {
 			req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}}
-			if _, err := w.nodes[1].gateway.Aggregate(context.Background(), req); err != nil || w.fetches > 0 {
+			if _, err := w.nodes[1].gateway.Aggregate(asAdmin, req); err != nil || w.fetches > 0 {
 				w.Failf("an aggregate fetched %d files and got %v", w.fetches, err)
 			}
 		})
@@ -77,7 +76,7 @@ func TestAFoldOfRunsThatShareNoHolder(t *testing.T) {
 	req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.TimeWeightedMean)}}
 	w.run(t, func() {
 		w.nodes[0].do(func() {
-			if _, err := w.nodes[0].gateway.Aggregate(context.Background(), req); err != nil {
+			if _, err := w.nodes[0].gateway.Aggregate(asAdmin, req); err != nil {
 				w.Failf("%v", err)
 			}
 		})
@@ -186,10 +185,10 @@ func TestWhatARefusalProposesFits(t *testing.T) {
 			req.Exact = append(req.Exact, s.view.Series)
 		}
 		w.nodes[0].do(func() {
-			q, _ := w.nodes[0].gateway.begin(t.Context(), &req.Scope)
+			q, _ := w.nodes[0].gateway.begin(asAdmin, &req.Scope)
 			defer q.end()
 			q.cut, q.spec.Method, q.spec.Points, q.spec.GapNanos = w.cut, method, points, gap
-			_, _, err = q.plan(context.Background())
+			_, _, err = q.plan(asAdmin)
 		})
 		return err
 	}
@@ -279,7 +278,7 @@ func TestASealDoesNotGetATokenWithNeighboursRefused(t *testing.T) {
 		req := request("a", 500)
 		req.Start, req.End, req.Neighbours = 0, 1000, true
 		w.nodes[0].do(func() {
-			answer, err := w.nodes[0].gateway.Chart(context.Background(), req)
+			answer, err := w.nodes[0].gateway.Chart(asAdmin, req)
 			if err != nil || len(answer.Lines) != len(w.stored) {
 				w.Failf("not every series has its line: %v", err)
 				return

@@ -84,7 +84,7 @@ func (w *world) offer(rate float64, width int, lasting time.Duration) *tally {
 				req.Exact = append(req.Exact, s.view.Series)
 			}
 			n.process.Go(func() {
-				switch answer, err := n.gateway.Chart(context.Background(), req); {
+				switch answer, err := n.gateway.Chart(asAdmin, req); {
 				case err == nil:
 					answer.Release()
 					result.answers = append(result.answers, w.Now()-began)

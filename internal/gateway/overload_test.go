@@ -45,7 +45,7 @@ func (w *world) release(crowds ...*crowd) {
 }
 
 func (c *crowd) ask(n *testNode, req *chart.Request) {
-	ctx, began := context.Background(), n.w.Now()
+	ctx, began := asAdmin, n.w.Now()
 	if c.patience > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = n.process.WithTimeout(ctx, c.patience)

@@ -124,7 +124,7 @@ func TestAFoldsSlowPatternsAreAnsweredOrRefused(t *testing.T) {
 				req := &chart.AggregateRequest{Scope: request(`{__name__=~"(.?){9}a"}`, 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}}
 				req.Grouped = true
 				w.nodes[0].do(func() {
-					_, err := w.nodes[0].gateway.Aggregate(context.Background(), req)
+					_, err := w.nodes[0].gateway.Aggregate(asAdmin, req)
 					mustFit := groups == 1 && scan < 2400*time.Millisecond || scan < 500*time.Millisecond
 					refused := cluster.Is(err, cluster.OverBudget) && strings.Contains(err.Error(), "regular expressions")
 					if err != nil && (mustFit || !refused) {
@@ -144,7 +144,7 @@ func TestAFoldIsNotRefusedForAScanThatItNeedNotRepeat(t *testing.T) {
 	w.run(t, func() {
 		req := &chart.AggregateRequest{Scope: request(`{__name__=~"(.?){9}b"}`, 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}, Grouped: true}
 		w.nodes[0].do(func() {
-			if _, err := w.nodes[0].gateway.Aggregate(context.Background(), req); err != nil {
+			if _, err := w.nodes[0].gateway.Aggregate(asAdmin, req); err != nil {
 				w.Failf("%v", err)
 			}
 		})

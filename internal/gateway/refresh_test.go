@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"testing"
 
 	"github.com/shardline/shardline/internal/format/compact"
@@ -27,7 +26,7 @@ func TestOnlyAnEarlierSnapshotOfTheSameLogIsPatched(t *testing.T) {
 		ask := func() (answer *chart.Answer) {
 			w.nodes[0].do(func() {
 				var err error
-				answer, err = w.nodes[0].gateway.Chart(context.Background(), req)
+				answer, err = w.nodes[0].gateway.Chart(asAdmin, req)
 				if err != nil {
 					w.Failf("%v", err)
 				}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"testing"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -23,7 +22,7 @@ func TestACallInFlightReadsNothingOfItsQuery(t *testing.T) {
 		call := (&workerCalls{q: q, exchange: noGroups{}}).Request(w.nodes[1].id, nil)
 		*q = query{}
 		w.nodes[0].do(func() {
-			if _, err := call(context.Background()); err != nil {
+			if _, err := call(asAdmin); err != nil {
 				w.Failf("%v", err)
 			}
 		})

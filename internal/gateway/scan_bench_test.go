@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"testing"
@@ -41,7 +40,7 @@ func BenchmarkScan(b *testing.B) {
 			err := w.Run(func() {
 				w.nodes[0].do(func() {
 					for b.Loop() {
-						if _, err := c.Ask(context.Background(), w.nodes[0].gateway, "", 0); err != nil {
+						if _, err := c.Ask(asAdmin, w.nodes[0].gateway, "", 0); err != nil {
 							w.Failf("%v", err)
 						}
 					}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"runtime"
 	"testing"
@@ -24,7 +23,7 @@ func TestManyFormulasOfManyDevicesAreRefusedBeforeAllArePlanned(t *testing.T) {
 		w.nodes[0].do(func() {
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
-			_, err := w.nodes[0].gateway.Chart(context.Background(), req)
+			_, err := w.nodes[0].gateway.Chart(asAdmin, req)
 			runtime.ReadMemStats(&after)
 			if took := after.TotalAlloc - before.TotalAlloc; !cluster.Is(err, cluster.OverBudget) || took > 2*chart.BudgetBytes {
 				w.Failf("got %v after %d MiB had been allocated", err, took>>20)

@@ -100,7 +100,7 @@ func TestTextEndsNoNumberUntilTheUpgradeIsComplete(t *testing.T) {
 	w.run(t, func() {
 		n, q := w.nodes[0], derived.Question{Kind: derived.States, End: 40, Stored: true, Devices: everyDevice, Fields: [3]string{"a"}}
 		n.do(func() {
-			got, err := q.Ask(t.Context(), n.gateway, "", chart.MaxTimeout)
+			got, err := q.Ask(asAdmin, n.gateway, "", chart.MaxTimeout)
 			if err == nil {
 				err = q.Judge(got, []chart.Line{{Series: numbers.view.Series, T: numbers.t, V: numbers.v}})
 			}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -80,7 +79,7 @@ func (w *world) raw() (lines []chart.Line) {
 
 func (n *testNode) checkDerived(q *derived.Question) {
 	n.do(func() {
-		got, err := q.Ask(context.Background(), n.gateway, "", chart.MaxTimeout)
+		got, err := q.Ask(asAdmin, n.gateway, "", chart.MaxTimeout)
 		if err != nil {
 			n.w.Failf("%+v: %v", q, err)
 		} else if err := q.Judge(got, n.w.raw()); err != nil {
@@ -136,7 +135,7 @@ func (w *world) addClock(name string, device, points int, holders ...cluster.Nod
 
 func (n *testNode) wantRefusal(q derived.Question, timeout time.Duration, code cluster.Code, says string) (unreachable []cluster.Gap) {
 	n.do(func() {
-		_, err := q.Ask(context.Background(), n.gateway, "", timeout)
+		_, err := q.Ask(asAdmin, n.gateway, "", timeout)
 		if !cluster.Is(err, code) || !strings.Contains(err.Error(), says) {
 			n.w.Failf("%+v: got %v, want %s with %q", q, err, code, says)
 		} else {
@@ -256,7 +255,7 @@ func TestEveryFoldTakesAConditionOnAHeldValue(t *testing.T) {
 		req.Where = formula.Formula{{Op: formula.Input}, {Op: formula.Number, Number: q.K}, {Op: "<"}, {Op: formula.Input, Number: 1}, {Op: "OR"}}
 		return sim.Result{Err: w.Run(func() {
 			w.nodes[0].do(func() {
-				if got, err := w.nodes[0].gateway.Fold(context.Background(), req); (err == nil) != (refusal == nil) {
+				if got, err := w.nodes[0].gateway.Fold(asAdmin, req); (err == nil) != (refusal == nil) {
 					w.Failf("%+v: got %v, want %v", req, err, refusal)
 				} else if err == nil && !awkward.SameRows(got.Rows, want) {
 					w.Failf("%+v is\n%.2000v, but in one place\n%.2000v", req, fmt.Sprint(got.Rows), fmt.Sprint(want))

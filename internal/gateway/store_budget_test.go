@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"strings"
 	"testing"
 	"time"
@@ -31,10 +30,10 @@ func withOffloadedYears(t *testing.T, check func(w *world, price func(req *chart
 			g := req.Drawn()
 			req.Start, req.End = g.Start, g.End
 			w.nodes[0].do(func() {
-				q, _ := w.nodes[0].gateway.begin(t.Context(), &req.Scope)
+				q, _ := w.nodes[0].gateway.begin(asAdmin, &req.Scope)
 				defer q.end()
 				q.cut, q.spec.Method, q.spec.Points, q.spec.Step = w.cut, req.Method, req.Points, g.Step
-				_, _, err = q.plan(context.Background())
+				_, _, err = q.plan(asAdmin)
 			})
 			return err
 		})

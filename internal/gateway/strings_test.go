@@ -22,7 +22,7 @@ func TestTextIsCoveredByThePermit(t *testing.T) {
 		test := chart.TextTest{Op: "=~", Operand: fmt.Sprint(i, "[a-z]{900}")}
 		scope.Derived = append(scope.Derived, chart.Derived{Name: "f", Devices: everyDevice, Inputs: []chart.Input{{Field: "a", Text: test}}, Expr: formula.OfInput(0)})
 	}
-	w, ctx := newWorld(1, 1, 1), t.Context()
+	w, ctx := newWorld(1, 1, 1), asAdmin
 	w.run(t, func() {
 		w.nodes[0].do(func() {
 			q, _ := w.nodes[0].gateway.begin(ctx, &scope)
@@ -45,7 +45,7 @@ func TestTextIsCoveredByThePermit(t *testing.T) {
 
 func TestAnExportWaitsForTheMemoryOfItsText(t *testing.T) {
 	const busyFor = 3 * chart.DefaultTimeout
-	w, ctx := newWorld(1, 1, 1), t.Context()
+	w, ctx := newWorld(1, 1, 1), asAdmin
 	w.run(t, func() {
 		w.nodes[0].do(func() {
 			gw := w.nodes[0].gateway

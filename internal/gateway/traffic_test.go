@@ -167,7 +167,7 @@ func worldOfInputsApart(count int) *world {
 
 func (n *testNode) chartDifference() (err error) {
 	q := difference(derived.Chart)
-	n.do(func() { _, err = q.Ask(context.Background(), n.gateway, "", chart.MaxTimeout) })
+	n.do(func() { _, err = q.Ask(asAdmin, n.gateway, "", chart.MaxTimeout) })
 	return err
 }
 
@@ -242,7 +242,7 @@ func TestAQuerysOwnMessagesKeepTheBudget(t *testing.T) {
 		req, answered, refused := request("a", 300), 0, 0
 		for left := int64(1); left < 4<<20; left += 1 + left/8 {
 			w.nodes[0].do(func() {
-				answer, err := serve(context.Background(), w.nodes[0].gateway, &req.Scope, func(ctx context.Context, q *query) (*chart.Answer, error) {
+				answer, err := serve(asAdmin, w.nodes[0].gateway, &req.Scope, func(ctx context.Context, q *query) (*chart.Answer, error) {
 					q.traffic.add(0, chart.BudgetBytes-left)
 					q.spec.Method, q.spec.Points = req.Method, req.Points
 					return q.chart(ctx)
@@ -269,7 +269,7 @@ func (n *testNode) weighByTime() (err error) {
 	n.do(func() {
 		var answer *chart.Aggregates
 		req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.TimeWeightedMean)}}
-		if answer, err = n.gateway.Aggregate(context.Background(), req); err == nil {
+		if answer, err = n.gateway.Aggregate(asAdmin, req); err == nil {
 			answer.Release()
 		}
 	})

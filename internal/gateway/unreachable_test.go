@@ -90,7 +90,7 @@ func TestAnErrorNamesAllItsScopeWhileTheControlGroupIsDown(t *testing.T) {
 			_, _, charted := w.nodes[0].chart(req)
 			var exported error
 			w.nodes[0].do(func() {
-				exported = w.nodes[0].gateway.Export(t.Context(), &req.Scope, func(string) error { return nil }, func(series.Series, []int64, []float64) error { return nil })
+				exported = w.nodes[0].gateway.Export(asAdmin, &req.Scope, func(string) error { return nil }, func(series.Series, []int64, []float64) error { return nil })
 			})
 			for _, err := range []error{charted, exported} {
 				w.wantNamed(err, s, 100)
@@ -116,7 +116,7 @@ func TestAnErrorNamesTheSelectorsAsAScopedReaderSentThem(t *testing.T) {
 			n.endpoint.Kill()
 		}
 		w.nodes[0].do(func() {
-			_, err = w.nodes[0].gateway.Chart(access.With(t.Context(), &access.Caller{Readable: readable}), req)
+			_, err = w.nodes[0].gateway.Chart(access.With(asAdmin, &access.Caller{Readable: readable}), req)
 		})
 		if got := cluster.AsError(err).Unreachable; !slices.Equal(got, req.Whole()) {
 			w.Failf("got %v, want %v", got, req.Whole())

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -40,7 +39,7 @@ func TestAnAggregateMissesNoSeriesWhosePlanWasDropped(t *testing.T) {
 	w.run(t, func() {
 		w.nodes[0].do(func() {
 			req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}}
-			answer, err := w.nodes[0].gateway.Aggregate(context.Background(), req)
+			answer, err := w.nodes[0].gateway.Aggregate(asAdmin, req)
 			if err != nil {
 				w.Failf("%v", err)
 			} else if len(answer.Rows) != len(w.stored) {
@@ -63,7 +62,7 @@ func TestASealDoesNotGetAFoldRefused(t *testing.T) {
 		req := &chart.AggregateRequest{Scope: request("a", 0).Scope, Aggregation: chart.Aggregation{Functions: chart.SetOf(chart.Sum)}, Grouped: true}
 		req.Snapshot = encodeToken(w.topo.ClusterID, snapshot{cut: w.cut})
 		w.nodes[0].do(func() {
-			if _, err := w.nodes[0].gateway.Aggregate(context.Background(), req); err != nil {
+			if _, err := w.nodes[0].gateway.Aggregate(asAdmin, req); err != nil {
 				w.Failf("%v", err)
 			}
 		})

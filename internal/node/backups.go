@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/backup"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -32,14 +33,14 @@ func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk) *backup.Servi
 		Getenv: cfg.getenv,
 		Export: func(ctx context.Context, cut cluster.Cut, generation uint64, scope *chart.Scope, emit func(series.Series, []int64, []float64) error) error {
 			scope.Snapshot = n.Query.TokenOf(cut, generation)
-			return n.Query.Export(ctx, scope, func(string) error { return nil }, emit)
+			return n.Query.Export(access.With(ctx, access.Unlimited), scope, func(string) error { return nil }, emit)
 		},
 		HasPoints: func(ctx context.Context) (bool, error) {
 			scope := &chart.Scope{Start: math.MinInt64, End: math.MaxInt64, Kinds: series.NumbersAndText}
 			if t := n.Control.Topology(); t.Standby != nil { // it may show nothing yet
 				scope.Snapshot = n.Query.TokenOf(n.Control.KnownCut(), t.Generation())
 			}
-			_, found, err := n.Query.Series(ctx, scope, 1)
+			_, found, err := n.Query.Series(access.With(ctx, access.Unlimited), scope, 1)
 			return len(found) > 0, err
 		},
 	})

@@ -20,3 +20,4 @@ mutant sign-in-guesses api/accounts/provider_keys.go 'p.cfg.authStyle(about.Auth
 mutant sign-in-outage api/accounts/provider_signin.go 'isOutage(refusal.Response.StatusCode), ' '' ./internal/api/accounts -run FailedProvider
 mutant userinfo-unasked api/accounts/provider_signin.go 'if who.noClaim {' 'if false {' ./internal/api/accounts -run UserInfo
 mutant userinfo-subject api/accounts/provider_userinfo.go 'claims["sub"] != subject' 'false' ./internal/api/accounts -run UserInfo
+mutant no-caller model/access/access.go 'return nil, ErrNoCaller' 'return Unlimited, nil' ./internal/gateway -run WithNoCaller

@@ -220,7 +220,7 @@ func TestSavesInFlightTogetherKeepToTheirOwnersRoom(t *testing.T) {
 		}
 		saves.Wait()
 		for _, owner := range owners {
-			if got := len(must(NewBoards(fakeTime, to).List(t.Context(), owner))); got != ownerBytes/size {
+			if got := len(must(NewBoards(fakeTime, to).List(access.With(t.Context(), access.Unlimited), owner))); got != ownerBytes/size {
 				t.Errorf("%s has %d boards, want %d", owner, got, ownerBytes/size)
 			}
 		}

@@ -126,10 +126,14 @@ func (all *Boards) look(ctx context.Context, f func()) error {
 
 // List returns the caller's boards whose titles or owners have all of some words, by title and without their views.
 func (all *Boards) List(ctx context.Context, search string) ([]*Board, error) {
+	caller, err := access.From(ctx)
+	if err != nil {
+		return nil, err
+	}
 	found, words := []*Board{}, strings.Fields(strings.ToLower(search[:min(len(search), 4*maxTitle)]))
-	err := all.look(ctx, func() {
+	err = all.look(ctx, func() {
 		for _, head := range all.heads {
-			if b := head.shownTo(access.From(ctx)); b != nil {
+			if b := head.shownTo(caller); b != nil {
 				text := strings.ToLower(b.Title + " " + b.Owner)
 				if !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) }) {
 					found = append(found, head)
@@ -141,7 +145,7 @@ func (all *Boards) List(ctx context.Context, search string) ([]*Board, error) {
 		return nil, err
 	}
 	for i, head := range found {
-		found[i] = head.shownTo(access.From(ctx))
+		found[i] = head.shownTo(caller)
 	}
 	slices.SortFunc(found, func(a, b *Board) int { return cmp.Or(cmp.Compare(a.Title, b.Title), cmp.Compare(a.ID, b.ID)) })
 	return found, nil
@@ -149,6 +153,10 @@ func (all *Boards) List(ctx context.Context, search string) ([]*Board, error) {
 
 // Get returns one.
 func (all *Boards) Get(ctx context.Context, id string) (*Board, error) {
+	caller, err := access.From(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var it registry.Item
 	if err := all.look(ctx, func() { it = all.table.Get(id) }); err != nil {
 		return nil, err
@@ -156,7 +164,7 @@ func (all *Boards) Get(ctx context.Context, id string) (*Board, error) {
 	if err := memory.Take(ctx, shownCopies*len(it.Value)); err != nil {
 		return nil, err
 	}
-	b := boardOf(it).shownTo(access.From(ctx))
+	b := boardOf(it).shownTo(caller)
 	if b == nil {
 		return nil, fmt.Errorf("%w: there is no board %.100q", ErrMissing, id)
 	}
@@ -168,9 +176,11 @@ func (all *Boards) Save(ctx context.Context, id string, d *Draft) (*Board, error
 	if !boardID.MatchString(id) || strings.TrimSpace(d.Title) == "" || utf8.RuneCountInString(d.Title) > maxTitle || len(d.View) == 0 {
 		return nil, cluster.Errorf(cluster.BadRequest, "a board needs an ID of at most 64 letters, digits, - and _, a title of at most %d characters, and a view", maxTitle)
 	}
-	caller := access.From(ctx)
+	caller, err := access.From(ctx)
+	if err != nil {
+		return nil, err
+	}
 	b := &Board{ID: id, Owner: caller.Name, Scope: caller.Readable.Texts(), Editable: true}
-	var err error
 	if d.Version != 0 {
 		if b, err = all.toEdit(ctx, id, d.Version); err != nil {
 			return nil, err
@@ -211,7 +221,11 @@ func (all *Boards) toEdit(ctx context.Context, id string, version uint64) (*Boar
 
 // checkRoom returns what an owner has left after a change, or nil if that has no limit.
 func (all *Boards) checkRoom(ctx context.Context, owner string, c registry.Change) (left *registry.Leeway, err error) {
-	if caller := access.From(ctx); caller.Named && !caller.IsAdmin && len(c.Value) > 0 {
+	caller, err := access.From(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if caller.Named && !caller.IsAdmin && len(c.Value) > 0 {
 		err = all.look(ctx, func() {
 			left = &registry.Leeway{Since: all.table.Latest(), Bytes: ownerBytes - len(c.Value)}
 			for id, other := range all.heads {

@@ -65,7 +65,7 @@ func (t *Trail) begin(ctx context.Context, space registry.Space, from, what, det
 		return func(error) {}
 	}
 	key := fmt.Sprintf("%016x", t.rt.Rand())
-	event, _ := json.Marshal(access.Event{At: t.rt.Wall().UTC(), Who: access.From(ctx).Name, From: from, What: what, Detail: shorten(detail), Outcome: "begun"})
+	event, _ := json.Marshal(access.Event{At: t.rt.Wall().UTC(), Who: access.NameIn(ctx), From: from, What: what, Detail: shorten(detail), Outcome: "begun"})
 	t.record(ctx, space, registry.Change{Key: key, Value: event})
 	return func(err error) {
 		outcome := "done"

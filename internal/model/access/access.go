@@ -3,6 +3,7 @@ package access
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"slices"
 	"time"
@@ -131,10 +132,22 @@ var Unlimited = &Caller{Name: "(no token)", Reads: true, Writes: true, IsAdmin: 
 // Nobody is the caller of a route that needs no token. It can read and write no series.
 var Nobody = &Caller{Readable: new(selector.Set), Writable: scopeOf(new(selector.Set))}
 
-// From returns the caller of a request, or else Unlimited.
-func From(ctx context.Context) *Caller {
-	if c, ok := ctx.Value(callerKey{}).(*Caller); ok {
-		return c
+// ErrNoCaller is a bug of the code that made a context. A node's own work names Unlimited.
+var ErrNoCaller = errors.New("the request has no caller")
+
+// From returns the caller of a request.
+func From(ctx context.Context) (*Caller, error) {
+	if c, _ := ctx.Value(callerKey{}).(*Caller); c != nil {
+		return c, nil
 	}
-	return Unlimited
+	return nil, ErrNoCaller
+}
+
+// NameIn returns the name of a request's caller, for a log.
+func NameIn(ctx context.Context) string {
+	c, err := From(ctx)
+	if err != nil {
+		return "(unknown)"
+	}
+	return c.Name
 }

@@ -88,7 +88,7 @@ func (s *server) auditBackups(r *http.Request, req *backups.Request) (end func(e
 
 // logBackups leaves out the store of a request that was refused, as its URL may hold a password.
 func (s *server) logBackups(r *http.Request, req *backups.Request, result *backups.Result, err error) {
-	log := s.cfg.Log.With("what", "backups", "action", req.Action, "who", access.From(r.Context()).Name, "from", r.RemoteAddr)
+	log := s.cfg.Log.With("what", "backups", "action", req.Action, "who", access.NameIn(r.Context()), "from", r.RemoteAddr)
 	switch {
 	case err != nil:
 		log.Warn("administrative change failed", "error", err)

@@ -165,7 +165,7 @@ func change[In, Out any](s *server, what string, f func(context.Context, In) (Ou
 				return out, err
 			}
 			begin()(err)
-			log := s.cfg.Log.With("what", what, "who", access.From(ctx).Name, "from", r.RemoteAddr, "request", string(request))
+			log := s.cfg.Log.With("what", what, "who", access.NameIn(ctx), "from", r.RemoteAddr, "request", string(request))
 			if err == nil {
 				log.Info("administrative change", "result", fmt.Sprintf("%+v", out))
 			} else {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/node"
@@ -222,7 +223,7 @@ func (r *rig) on(m *sim.Machine, limit time.Duration, f func(context.Context, *n
 	}
 	var err error
 	answered := p.Do(limit+time.Second, func() {
-		ctx, cancel := p.WithTimeout(context.Background(), limit)
+		ctx, cancel := p.WithTimeout(access.With(context.Background(), access.Unlimited), limit)
 		defer cancel()
 		err = f(ctx, n)
 	})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -28,7 +29,7 @@ func (r *rig) noise(from int64, n int) error {
 // export returns the times of all points, which it begins to read after the pause.
 func (r *rig) export(pause func()) (times []int64, err error) {
 	scope := &chart.Scope{Start: math.MinInt64, End: math.MaxInt64}
-	err = r.Query.Export(context.Background(), scope, func(string) error {
+	err = r.Query.Export(access.With(context.Background(), access.Unlimited), scope, func(string) error {
 		pause()
 		return nil
 	}, func(_ series.Series, t []int64, _ []float64) error {

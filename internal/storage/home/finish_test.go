@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/reference"
@@ -99,7 +100,7 @@ func (r *rig) wantChart(times []int64, values []float64) {
 	req := chart.Request{Method: chart.LTTB, Points: 25, Scope: chart.Scope{
 		Selectors: []string{`{id="a"}`}, Start: times[0], End: times[len(times)-1] + 1, Timeout: 10 * time.Second,
 	}}
-	answer, err := r.Query.Chart(context.Background(), &req)
+	answer, err := r.Query.Chart(access.With(context.Background(), access.Unlimited), &req)
 	r.must(err)
 	t, v := reference.Chart(req.Method, times, values, req.Start, req.End, req.Points)
 	r.require(len(answer.Lines) == 1 && slices.Equal(answer.Lines[0].T, t) && slices.Equal(answer.Lines[0].V, v), "the chart is wrong")
