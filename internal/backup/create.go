@@ -96,7 +96,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := u.run(ctx); err != nil {
 		return err
 	}
-	c.Version = archive.VersionOf(a.Control.Topology())
+	c.SetVersion()
 	return a.publish(ctx, c)
 }
 

@@ -16,3 +16,4 @@ mutant markers-scope api/remotewrite/remotewrite.go '&& !malformed && !forbidden
 mutant markers-renamed tools/rename/plan.go 'err == nil && c.Markers' 'false' ./internal/e2e -run StaleMarkersEndValues
 mutant markers-no-lines query/scan/text.go 'case series.IsStale(s.Name):' 'case false:' ./internal/gateway -run WithStaleMarkersEqualTheModel
 mutant markers-version gateway/write/markers.go 'w.LacksMarkers() && b.HasMarkers()' 'false' ./internal/api -run KeepsStaleMarkers
+mutant markers-backup-version backup/archive/backup.go 'max(b.Version, g.Version)' 'max(b.Version, g.Version*0)' ./internal/sim/promises -run HeldClusterRefusesABackupOf

@@ -53,12 +53,16 @@ type Backup struct {
 	Snapshot uint64 `json:"snapshot,string,omitempty"`
 }
 
-// VersionOf returns the Version of a cluster's backups. Version6 brought nothing that a backup holds.
-func VersionOf(t *cluster.Topology) cluster.Version {
-	if t.Has(cluster.Version7) {
-		return cluster.Version7
+// SetVersion gives a backup that is otherwise complete the lowest Version that has all it holds. So a standby that is yet to be
+// upgraded can follow its source until that stores something new. Version6 brought nothing that a backup holds.
+func (b *Backup) SetVersion() {
+	b.Version = cluster.Version5
+	if b.Metadata != nil {
+		b.Version = cluster.Version7
 	}
-	return min(t.InUse(), cluster.Version5)
+	for _, g := range b.Groups {
+		b.Version = max(b.Version, g.Version)
+	}
 }
 
 // Rule is a cluster.RetentionRule, as a Backup spells it.

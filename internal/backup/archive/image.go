@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
@@ -37,7 +38,17 @@ func (m *Image) Encode() ([]byte, Group) {
 	for _, it := range slices.Concat(m.Registry...) {
 		g.RegistryIndex = max(g.RegistryIndex, it.Version)
 	}
+	if m.needsVersion7() {
+		g.Version = cluster.Version7
+	}
 	return data, g
+}
+
+// needsVersion7 reports whether the image has stale markers, spared values or records of revoked tokens.
+func (m *Image) needsVersion7() bool {
+	hasMarkers := slices.ContainsFunc(m.Series, func(s Series) bool { return series.IsStale(s.Name.Name) })
+	hasRevocations := len(m.Registry) > int(registry.Grants) && slices.ContainsFunc(m.Registry[registry.Grants], registry.Item.IsRevocation)
+	return hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations
 }
 
 // Shape is the layout of the cluster that an image is from.

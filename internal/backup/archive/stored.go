@@ -68,4 +68,6 @@ type Group struct {
 	RegistryIndex uint64 `json:"registry_index,string,omitempty"`
 	// Checked is a Catalogue.Time, or zero. Those of its files that were last modified before then were found sound.
 	Checked int64 `json:"checked_ns,string,omitempty"`
+	// Version is cluster.Version7 if its image needs that, and otherwise zero.
+	Version cluster.Version `json:"cluster_version,omitempty"`
 }

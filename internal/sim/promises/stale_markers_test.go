@@ -102,6 +102,7 @@ func TestAHeldClusterRefusesABackupOfWhatItCannotStore(t *testing.T) {
 		made := simulate(seed, []int{1}, func(r *rig) {
 			r.Must(r.storeHold(r.Any(), "power", "1h"))
 			past.backUp(r, false)
+			r.Must(r.storeHold(r.Any(), "power", ""))
 			r.writeEpisode(0, 0)
 			past.backUp(r, false)
 		})
@@ -124,7 +125,6 @@ func TestAHeldClusterRefusesABackupOfWhatItCannotStore(t *testing.T) {
 			r.requireVersion(cluster.NewestVersion)
 			_, err := r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress)
 			r.Must(err)
-			r.requireHolds("", map[string]int64{"power": int64(time.Hour)})
 			r.Must(r.checkEpisodes(0, []int{0}))
 		})
 	})
