@@ -18,25 +18,49 @@ type SparedMove struct {
 	End    Time              `json:"end,omitempty"`
 	Name   string            `json:"name,omitempty"`   // empty keeps each series' own
 	Labels map[string]string `json:"labels,omitempty"` // an empty value removes the label
+	// DueBy, if not zero, adds the values that will be spared once the cut-offs count back from that time.
+	DueBy int64 `json:"due_by,omitempty"`
+}
+
+// Spared is the series and the time of such a value.
+type Spared struct {
+	Series
+	T int64 `json:"t"`
+}
+
+type sparedAnswer struct {
+	Values int      `json:"values"`
+	Spared []Spared `json:"spared"`
 }
 
 // MoveSpared returns how many values it has moved. It needs the context of a step of BetweenDeletes.
 func (c *Client) MoveSpared(ctx context.Context, move SparedMove) (int, error) {
-	body, err := json.Marshal(move)
+	moved, err := c.postSpared(ctx, "?baton="+url.QueryEscape(batonOf(ctx)), move)
+	return moved.Values, err
+}
+
+// ListSpared returns the values that a move picks, and changes nothing.
+func (c *Client) ListSpared(ctx context.Context, move SparedMove) ([]Spared, error) {
+	listed, err := c.postSpared(ctx, "", struct {
+		SparedMove
+		DryRun bool `json:"dry_run"`
+	}{move, true})
+	return listed.Spared, err
+}
+
+func (c *Client) postSpared(ctx context.Context, query string, request any) (result sparedAnswer, _ error) {
+	body, err := json.Marshal(request)
 	if err != nil {
-		return 0, err
+		return result, err
 	}
-	path := "/api/v1/admin/move-spared?baton=" + url.QueryEscape(batonOf(ctx))
+	path := "/api/v1/admin/move-spared" + query
 	answer, err := c.do(ctx, &call{method: http.MethodPost, path: path, contentType: "application/json", body: body, writes: true})
 	if err != nil {
-		return 0, err
+		return result, err
 	}
 	defer answer.release()
-	var moved struct {
-		Values int `json:"values"`
+	if err := json.Unmarshal(answer.body.Bytes(), &result); err != nil {
+		return result, fmt.Errorf("decode the spared values: %w", err)
 	}
-	if err := json.Unmarshal(answer.body.Bytes(), &moved); err != nil {
-		return 0, fmt.Errorf("decode the count of moved values: %w", err)
-	}
-	return moved.Values, nil
+	return result, nil
 }

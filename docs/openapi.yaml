@@ -368,7 +368,7 @@ paths:
       operationId: moveSpared
       summary: Give the values that retention has spared another name or other labels, in a step of a rename
       parameters:
-        - {name: baton, in: query, required: true, description: The baton's number., schema: {type: string}}
+        - {name: baton, in: query, description: "The baton's number, which only a dry run may lack.", schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -383,10 +383,19 @@ paths:
                 end: {$ref: "#/components/schemas/Time"}
                 name: {type: string}
                 labels: {type: object, additionalProperties: {type: string}, description: An empty value removes the label.}
+                due_by: {type: integer, format: int64, description: Also take the values that will be spared once the cut-offs count back from this time.}
+                dry_run: {type: boolean, description: Only list the values' series and times.}
       responses:
         "200":
           description: So many values, whose own times lie in the range, have moved.
-          content: {application/json: {schema: {type: object, required: [values], properties: {values: {type: integer}}}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [values]
+                properties:
+                  values: {type: integer}
+                  spared: {type: array, items: {type: object}, description: "In a dry run, each value's name, labels, type and t."}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/fields:
     post:

@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
 	versions "github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/tools/importer/ask"
 	"github.com/shardline/shardline/internal/tools/rename"
 	"github.com/shardline/shardline/internal/tools/render"
 )
@@ -22,13 +26,14 @@ type renameCommand struct {
 	Label     map[string]string `env:"-" mapsep:"none" placeholder:"NAME=VALUE" help:"A label to add or change. Repeatable."`
 	DropLabel []string          `env:"-" sep:"none" placeholder:"NAME" help:"A label to remove. Repeatable."`
 	rangeFlags
-	Merge bool `env:"-" help:"Go on although a new series already has other points among those that it gets."`
-	Yes   bool `env:"-" help:"Move the points. Without this they are only counted."`
+	Abandon bool `env:"-" xor:"end" help:"Give up this rename, which is unfinished, so that status no longer fails. No point is changed."`
+	Merge   bool `env:"-" help:"Go on although a new series already has other points among those that it gets."`
+	Yes     bool `env:"-" xor:"end" help:"Move the points. Without this they are only counted."`
 }
 
 func (*renameCommand) Help() string {
 	return `Points are copied to the new series and then erased from the old, some at a time. Nothing is lost if it is interrupted,
-or if points are written meanwhile. Run it again to go on.
+or if points are written meanwhile. Run it again to go on. Until it has ended, status fails and prints that command.
 
 Examples:
 
@@ -66,6 +71,56 @@ func (c *renameCommand) change() (*rename.Change, error) {
 	return change, nil
 }
 
+// spell returns a command line that is the same for all ways of giving the change, and that means the same at any time.
+func (c *renameCommand) spell(change *rename.Change) string {
+	args := append([]string{"shardline", "admin", "rename"}, slices.Compact(slices.Sorted(slices.Values(change.Selectors)))...)
+	if change.Name != "" {
+		args = append(args, "--name="+change.Name)
+	}
+	for _, name := range slices.Sorted(maps.Keys(change.Labels)) {
+		if value := change.Labels[name]; value == "" {
+			args = append(args, "--drop-label="+name)
+		} else {
+			args = append(args, "--label="+name+"="+value)
+		}
+	}
+	if c.Start.bound().Given {
+		args = append(args, "--start="+string(spellTime(change.Start)))
+	}
+	if c.End.bound().Given {
+		args = append(args, "--end="+string(spellTime(change.End)))
+	}
+	return ask.ShellLine(args)
+}
+
+// spellTime turns nanoseconds into a date, since small ones would be refused as a slip.
+func spellTime(nanos client.Time) client.Time {
+	t, _ := strconv.ParseInt(string(nanos), 10, 64) // change made it
+	return client.At(time.Unix(0, t))
+}
+
+// learn tells the change what it must know of the cluster.
+func learn(ctx context.Context, node *admin.Client, change *rename.Change, command string) error {
+	rules, err := node.Retention(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(rules, func(r admin.RetentionRule) bool { return r.Keep > 0 && !r.Suspended }) {
+		change.Retention = node.LookUpRetention
+	}
+	version, err := node.Version(ctx, nil)
+	if err != nil || version.InUse < int(versions.Version7) {
+		return err
+	}
+	unfinished, err := node.Renames(ctx)
+	if err != nil {
+		return err
+	}
+	change.Markers, change.Fresh = true, !slices.Contains(unfinished, command)
+	change.Fields, err = node.Fields(ctx)
+	return err
+}
+
 func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 	change, err := c.change()
 	if err != nil {
@@ -83,66 +138,107 @@ func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 	if err != nil {
 		return err
 	}
-	if change.Retention, err = node.Retention(ctx, nil); err != nil {
+	run := &renameRun{cluster: cluster, node: node, change: change, command: c.spell(change)}
+	if err := learn(ctx, node, change, run.command); err != nil {
 		return err
 	}
-	version, err := node.Version(ctx, nil)
+	if c.Abandon {
+		return run.abandon(ctx)
+	}
+	plan, err := change.Plan(ctx, cluster)
 	if err != nil {
-		return err
-	}
-	change.Markers = version.InUse >= int(versions.Version7)
-	moves, err := change.Plan(ctx, cluster)
-	switch {
-	case err != nil:
 		return fmt.Errorf("%w (nothing was changed)", explain(err))
-	case len(moves) == 0 && !c.Yes:
-		fmt.Println("No points are left to move")
-		return nil
-	case !c.Yes:
-		fmt.Println("This would move", describeMoves(moves))
-		moves = ofPoints(moves)
-		for _, m := range moves[:min(len(moves), 3)] {
-			fmt.Println("  " + render.Plain(fmt.Sprint(m.From, " to ", m.To)))
-		}
-		return errNotConfirmed
 	}
-	return moveAll(ctx, cluster, change, moves)
+	if !c.Yes {
+		return previewRename(plan)
+	}
+	return run.moveAll(ctx, plan.Moves)
 }
 
-func moveAll(ctx context.Context, cluster *client.Client, change *rename.Change, moves []*rename.Move) error {
+func previewRename(plan *rename.Plan) error {
+	if len(plan.Moves) == 0 && plan.Spared == 0 {
+		fmt.Println("No points are left to move")
+		return nil
+	}
+	fmt.Println("This would move", describeMoves(plan.Moves))
+	moves := rename.OfPoints(plan.Moves)
+	for _, m := range moves[:min(len(moves), 3)] {
+		fmt.Println("  " + render.Plain(fmt.Sprint(m.From, " to ", m.To)))
+	}
+	if plan.Spared > 0 {
+		fmt.Println("It would also move", quantity(int64(plan.Spared), "value"), "that retention has spared")
+	}
+	return errNotConfirmed
+}
+
+// renameRun carries out a change, and keeps the cluster's record of it.
+type renameRun struct {
+	cluster *client.Client
+	node    *admin.Client
+	change  *rename.Change
+	command string
+}
+
+// record does nothing until an upgrade is complete.
+func (r *renameRun) record(ctx context.Context, ended bool) error {
+	if !r.change.Markers {
+		return nil
+	}
+	return r.node.ChangeRename(ctx, admin.RenameChange{Command: r.command, Merge: r.change.Merge, Ended: ended})
+}
+
+func (r *renameRun) abandon(ctx context.Context) error {
+	if r.change.Fresh || !r.change.Markers {
+		return errors.New("no such rename is unfinished: `shardline status` prints the commands of those that are")
+	}
+	if err := r.record(ctx, true); err != nil {
+		return err
+	}
+	fmt.Println("Gave up the rename. Its points stay where they are, and some may be under both names")
+	return nil
+}
+
+func (r *renameRun) moveAll(ctx context.Context, moves []*rename.Move) error {
+	if err := r.record(ctx, false); err != nil {
+		return err
+	}
 	whole, told := describeMoves(moves), time.Now()
-	job := &rename.Job{Cluster: cluster, Change: change, Progress: func(points int64) {
+	job := &rename.Job{Cluster: r.cluster, Change: r.change, Progress: func(points int64) {
 		if time.Since(told) >= 2*time.Second {
 			told = time.Now()
 			fmt.Fprintf(os.Stderr, "Moving %s: %s so far\n", whole, quantity(points, "point"))
 		}
 	}}
 	if err := job.Run(ctx, moves); err != nil {
-		return fmt.Errorf("%w\nNothing is lost, but some points may be under both names. Run the same command again to go on", explain(err))
+		return fmt.Errorf("%w\nNothing is lost, but some points may be under both names. %s", explain(err), r.howToGoOn())
 	}
 	switch {
 	case len(moves) > 0:
-		fmt.Println("Moved", describeLoss(int64(len(ofPoints(moves))), job.Moved))
+		fmt.Println("Moved", describeLoss(int64(len(rename.OfPoints(moves))), job.Moved))
 	case job.Spared > 0:
 		fmt.Println("Moved", quantity(int64(job.Spared), "value"), "that retention had spared")
 	default:
 		fmt.Println("No points are left to move")
 	}
-	change.Merge = true
-	left, err := change.Plan(ctx, cluster)
-	if len(left) > 0 {
-		return fmt.Errorf("%s came under the old names meanwhile: have their senders use the new ones, and run this again", describeMoves(left))
+	left, err := r.change.Left(ctx, r.cluster)
+	if err != nil {
+		return fmt.Errorf("%w\n%s", explain(err), r.howToGoOn())
 	}
-	return explain(err)
+	if len(left) > 0 {
+		return fmt.Errorf("the old names still have %s: have their senders use the new ones. %s", describeMoves(left), r.howToGoOn())
+	}
+	return r.record(ctx, true)
 }
 
-// ofPoints leaves out the moves of stale markers.
-func ofPoints(moves []*rename.Move) []*rename.Move {
-	return slices.DeleteFunc(slices.Clone(moves), (*rename.Move).IsOfMarkers)
+func (r *renameRun) howToGoOn() string {
+	if r.change.Merge {
+		return "To go on, run: " + r.command + " --merge --yes"
+	}
+	return "To go on, run: " + r.command + " --yes"
 }
 
 func describeMoves(moves []*rename.Move) string {
-	moves = ofPoints(moves)
+	moves = rename.OfPoints(moves)
 	var points int64
 	for _, m := range moves {
 		points += m.Points

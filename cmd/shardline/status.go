@@ -27,7 +27,7 @@ type statusCommand struct {
 
 func (*statusCommand) Help() string {
 	return `Exits with 1 if a node is silent, a group has no leader, or anything is short of copies, or has too many in
-one failure domain.
+one failure domain. It also does while a restore or a rename is unfinished.
 
 Example:
 

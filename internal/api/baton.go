@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/leaders"
 )
@@ -16,6 +17,7 @@ type Batons interface {
 	TakeBaton(ctx context.Context, holder uint64) (number uint64, isClear bool, err error)
 	KeepBaton(ctx context.Context, number uint64, keep bool) error
 	CheckBaton(ctx context.Context, number uint64) (cluster.Cut, error)
+	ListSpared(ctx context.Context, pick leaders.SparedRequest) ([]retention.Spared, error)
 	MoveSpared(ctx context.Context, baton uint64, pick leaders.SparedRequest, renaming series.Renaming) (int, error)
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -20,6 +21,16 @@ type moveSparedJSON struct {
 	End     chart.Bound         `json:"end"`
 	Name    string              `json:"name"`
 	Labels  map[string]string   `json:"labels"`
+	DueBy   int64               `json:"due_by"`
+	DryRun  bool                `json:"dry_run"`
+}
+
+// sparedJSON says where a spared value lies.
+type sparedJSON struct {
+	Name   string            `json:"name"`
+	Labels map[string]string `json:"labels"`
+	Type   string            `json:"type,omitempty"`
+	T      int64             `json:"t"`
 }
 
 func (in *moveSparedJSON) parse(now time.Time) (*leaders.SparedRequest, error) {
@@ -33,7 +44,7 @@ func (in *moveSparedJSON) parse(now time.Time) (*leaders.SparedRequest, error) {
 	if err := new(selector.Budget).AddSelectors(in.Series...); err != nil {
 		return nil, badField("series", "%v", err)
 	}
-	pick := &leaders.SparedRequest{Selectors: in.Series, First: times.Start, Last: times.Last()}
+	pick := &leaders.SparedRequest{Selectors: in.Series, First: times.Start, Last: times.Last(), Clock: in.DueBy}
 	for _, labels := range in.Devices {
 		pick.Devices = append(pick.Devices, series.NewDevice(labels))
 	}
@@ -51,14 +62,34 @@ func (s *server) moveSpared(w *response, r *http.Request) error {
 	switch {
 	case err != nil:
 		return err
-	case baton == 0:
-		return badField("baton", "it is required")
 	case s.Batons == nil:
 		return errNotJoined
+	case body.DryRun:
+		return s.listSpared(w, r, pick)
+	case baton == 0:
+		return badField("baton", "it is required")
 	}
 	moved, err := s.Batons.MoveSpared(r.Context(), baton, *pick, series.Renaming{Name: body.Name, Labels: body.Labels})
 	if err == nil {
 		w.json(http.StatusOK, map[string]int{"values": moved})
 	}
 	return err
+}
+
+func (s *server) listSpared(w *response, r *http.Request, pick *leaders.SparedRequest) error {
+	values, err := s.Batons.ListSpared(r.Context(), *pick)
+	if err != nil {
+		return err
+	}
+	list := make([]sparedJSON, len(values))
+	for i, v := range values {
+		list[i] = sparedJSON{Name: series.Field(v.Series.Name), Labels: maps.Collect(series.Labels(v.Series.Device)), T: v.Value.T}
+		if series.IsText(v.Series.Name) {
+			list[i].Type = "text"
+		} else if series.IsStale(v.Series.Name) {
+			list[i].Type = "stale"
+		}
+	}
+	w.json(http.StatusOK, map[string]any{"values": len(list), "spared": list})
+	return nil
 }

@@ -171,11 +171,11 @@ func (m meddler) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (s *site) moveT1(ctx context.Context, from, to string, before meddler) error {
 	change := rename.Change{Selectors: []string{fmt.Sprintf(`{turbine="T1",site=%q}`, from)}, Labels: map[string]string{"site": to}}
-	moves, err := change.Plan(ctx, s.client)
+	plan, err := change.Plan(ctx, s.client)
 	if err != nil {
 		return err
 	}
-	return (&rename.Job{Change: &change, Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: before})), StepPoints: 70}).Run(ctx, moves)
+	return (&rename.Job{Change: &change, Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: before})), StepPoints: 70}).Run(ctx, plan.Moves)
 }
 
 func TestARenameThatIsCutShortAtAnyStepLosesNothing(t *testing.T) {
@@ -223,7 +223,7 @@ func TestARenameShortensAStepThatKeepsFailing(t *testing.T) {
 	})
 	change := rename.Change{Selectors: []string{`{site="north"}`}, Labels: map[string]string{"site": "south"}}
 	job := rename.Job{Change: &change, Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: disturb}))}
-	s.check(job.Run(t.Context(), must(change.Plan(t.Context(), s.client))))
+	s.check(job.Run(t.Context(), must(change.Plan(t.Context(), s.client)).Moves))
 	if stored.rename("north", "south"); late < 3 {
 		t.Errorf("only %d steps failed", late)
 	}
@@ -338,7 +338,7 @@ func TestDeletesBesideARenameFindEachPointOnce(t *testing.T) {
 	})
 	change := rename.Change{Selectors: []string{"power"}, Labels: map[string]string{"site": "south"}}
 	job := rename.Job{Change: &change, Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: renewing{meddle}})), StepPoints: 70}
-	err := job.Run(t.Context(), must(change.Plan(t.Context(), s.client)))
+	err := job.Run(t.Context(), must(change.Plan(t.Context(), s.client)).Moves)
 	deletes.Wait()
 	s.check(err)
 	stored.rename("north", "south")

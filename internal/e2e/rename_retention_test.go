@@ -38,7 +38,7 @@ func TestARenameEndsWhileItsOldestPointsExpire(t *testing.T) {
 	}
 
 	s.shardline("admin", "rename", "power", "--label", "site=south", "--yes")
-	wantAt("north", time.Hour-time.Since(now), 0)
+	wantAt("north", 2*time.Hour, 0)
 	wantAt("south", 30*time.Minute, 2*turbines)
 
 	s.fails("retention would drop", "admin", "rename", "power", "--label", "site=brief", "--yes")

@@ -121,6 +121,7 @@ func report(t *cluster.Topology, heard []hearing, groups []groupSurvey) *admin.S
 	if t.Restore.Unfinished {
 		s.Problems = append(s.Problems, "the restore of backup "+t.Restore.Backup+" is unfinished")
 	}
+	s.Problems = append(s.Problems, unfinishedRenames(t)...)
 	for i, m := range t.Nodes {
 		ns := admin.NodeStatus{ID: uint32(m.ID), Name: m.Name, HTTP: m.HTTP, Addr: m.Addr, Domain: m.Domain, State: m.State.String()}
 		ns.Silence, ns.Awaited, ns.Cell = heard[i].silence, m.IsAwaited(), placement.CellOfNode(t, m.ID)+1

@@ -9,8 +9,8 @@ Covers: rename_misses_shorter_retention
 
 **Cause.** The rules were put in a topology with no version, which passed for one of release 0.3.0. While any rule was unconfirmed, nothing was checked.
 
-**Fix.** `retention.SpellList` reads rules without a topology. A topology that was never published no longer has a former reading, so the mistake would now be harmless. With unconfirmed rules, a rename is checked against each reading that the cluster may have.
+**Fix.** `retention.SpellList` reads rules without a topology. A topology that was never published no longer has a former reading, so the mistake would now be harmless. The command now asks a node what the rules keep, and reads none itself.
 
 **Tests.** `TestARenameIntoABucketWithAShorterRuleChangesNothing` and `TestAnUnconfirmedRuleLeavesTheOthersInForce`.
 
-**Cost.** Until the rules are confirmed, a rename may be refused for a reading that the cluster does not have.
+**Cost.** None.

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** It asked its gateway for the time, while groups go by a majority.
 
-**Fix.** Where a rule expires points, the command's own clock must agree within five minutes. No route gives the majority's time, so a command that runs on the very machine whose clock is wrong is [still misled](rename_shares_wrong_clock.md). It loses nothing.
+**Fix.** At first the command's own clock had to agree within five minutes, which [did not always help](rename_shares_wrong_clock.md). Now it reads none.
 
-**Tests.** `TestOneWrongClockDecidesNothing`, under the mutant `rename-two-clocks`.
+**Tests.** `TestAWrongClockThatTheCommandSharesDecidesNothing`.
 
-**Cost.** A wrong clock on the operator's machine stops a rename.
+**Cost.** None.

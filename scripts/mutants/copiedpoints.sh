@@ -1,8 +1,8 @@
 # shellcheck shell=bash
 # Copies of points are whole: those of a kept write, of a rename and of a standby.
 mutant text-twin-kept format/batch/strings.go 'v = b.recode(&b.strings, book, v)' 'b.recode(&b.strings, book, v)' ./internal/format/batch -run TwoStringsOfOneCode
-mutant rename-due tools/rename/run.go 'first = max(first, kept);' 'first = max(first, min(kept, 0));' ./internal/e2e -run ItsOldestPointsExpire
-mutant rename-shorter-rule tools/rename/retention.go '(old == 0 || old > next) &&' 'old < 0 &&' ./internal/e2e -run ItsOldestPointsExpire
+mutant rename-due tools/rename/run.go 'retention.CountBack(kept.Reached, step[0].keep))' 'retention.CountBack(0, step[0].keep))' ./internal/e2e -run ItsOldestPointsExpire
+mutant rename-shorter-rule tools/rename/retention.go 'else if m.First < cutoff' 'else if false' ./internal/e2e -run ItsOldestPointsExpire
 mutant standby-override replication/control/override.go 't.DoubtStandby(r.Cut)' '' ./internal/sim/promises -run RegainsWhatAnOverrideLost
 mutant standby-heirs node/standby.go 't.DoubtStandby(p.cut)' '' ./internal/sim/promises -run RegainsWhatAnOverrideLost
 mutant standby-as-is backup/standby_orders.go 'sb.Stage < cluster.Retreating:' 'false:' ./internal/sim/promises -run NoPromotionSpoils

@@ -9,4 +9,9 @@ mutant replace-withdrawn gateway/write/replace_steps.go ' || r.Left != nil && r.
 mutant rename-opposite tools/rename/run.go 'j.rewrite(ctx, exactly(targets, first, last)); err != nil' 'ctx.Err(); err != nil && targets != nil' ./internal/e2e -run WhatARenameHasMovedBack
 mutant replace-once storage/state/replace.go 'e.Once && s.receipts.byID[e.ID] != nil' 'false' ./internal/e2e -run ClientRepeats
 mutant rename-shorter-step tools/rename/run.go 'step[0].Points>>(failures-1)' 'most' ./internal/e2e -run ShortensAStep
-mutant rename-two-clocks tools/rename/retention.go 'off > expiryLag' 'off < 0' ./internal/tools/rename
+mutant rename-own-clock node/renames.go 'return kept, err' 'kept.Reached = n.Home.Runtime.Wall().UnixNano(); return kept, err' ./internal/sim/promises -run AWrongClockThatTheCommandShares
+mutant rename-waits tools/rename/retention.go 'waited >= dueTime' 'true' ./internal/e2e -run ItsOldestPointsExpire
+mutant rename-unfinished node/renames.go 'Merge: req.Merge})' 'Merge: req.Merge})[:0]' ./internal/e2e -run UntilAnInterruptedRename
+mutant rename-holds tools/rename/held.go 'len(differ) == 0' 'true' ./internal/e2e -run WouldChangeAHeldValue
+mutant rename-orphans tools/rename/held.go 'points <= losses[device]' 'points < 0' ./internal/e2e -run WouldChangeAHeldValue
+mutant rename-all-kinds tools/rename/check.go '!c.Fresh || c.Merge' 'true' ./internal/e2e -run WouldChangeAHeldValue

@@ -14,3 +14,9 @@ func (t *Topology) HeldBaton() Baton {
 	}
 	return *t.Baton
 }
+
+// Rename is one that may have left points under two names.
+type Rename struct {
+	Command string // has neither --merge nor --yes
+	Merge   bool   `msg:",omitempty"`
+}

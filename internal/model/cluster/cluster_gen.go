@@ -3145,6 +3145,82 @@ func (z Reign) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Rename) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// check for omitted fields
+	zb0001Len := uint32(2)
+	var zb0001Mask uint8 /* 2 bits */
+	_ = zb0001Mask
+	if z.Merge == false {
+		zb0001Len--
+		zb0001Mask |= 0x2
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Command"
+		o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x61, 0x6e, 0x64)
+		o = msgp.AppendString(o, z.Command)
+		if (zb0001Mask & 0x2) == 0 { // if not omitted
+			// string "Merge"
+			o = append(o, 0xa5, 0x4d, 0x65, 0x72, 0x67, 0x65)
+			o = msgp.AppendBool(o, z.Merge)
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rename) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Command":
+			z.Command, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Command")
+				return
+			}
+		case "Merge":
+			z.Merge, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Merge")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Rename) Msgsize() (s int) {
+	s = 1 + 8 + msgp.StringPrefixSize + len(z.Command) + 6 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Restore) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 3
@@ -3890,8 +3966,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(39)
-	var zb0001Mask uint64 /* 39 bits */
+	zb0001Len := uint32(40)
+	var zb0001Mask uint64 /* 40 bits */
 	_ = zb0001Mask
 	if z.RestoredRules == nil {
 		zb0001Len--
@@ -3965,17 +4041,21 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Reigns == nil {
+	if z.Renames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.OverrideClock == 0 {
+	if z.Reigns == nil {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Metadata == nil {
+	if z.OverrideClock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
+	}
+	if z.Metadata == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4251,23 +4331,52 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.StepClock)
 		}
 		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
-			// string "Reigns"
-			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
-			for za0011 := range z.Reigns {
-				o, err = z.Reigns[za0011].MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Reigns", za0011)
-					return
+			// string "Renames"
+			o = append(o, 0xa7, 0x52, 0x65, 0x6e, 0x61, 0x6d, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Renames)))
+			for za0011 := range z.Renames {
+				// check for omitted fields
+				zb0008Len := uint32(2)
+				var zb0008Mask uint8 /* 2 bits */
+				_ = zb0008Mask
+				if z.Renames[za0011].Merge == false {
+					zb0008Len--
+					zb0008Mask |= 0x2
+				}
+				// variable map header, size zb0008Len
+				o = append(o, 0x80|uint8(zb0008Len))
+
+				// skip if no fields are to be emitted
+				if zb0008Len != 0 {
+					// string "Command"
+					o = append(o, 0xa7, 0x43, 0x6f, 0x6d, 0x6d, 0x61, 0x6e, 0x64)
+					o = msgp.AppendString(o, z.Renames[za0011].Command)
+					if (zb0008Mask & 0x2) == 0 { // if not omitted
+						// string "Merge"
+						o = append(o, 0xa5, 0x4d, 0x65, 0x72, 0x67, 0x65)
+						o = msgp.AppendBool(o, z.Renames[za0011].Merge)
+					}
 				}
 			}
 		}
 		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+			// string "Reigns"
+			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
+			for za0012 := range z.Reigns {
+				o, err = z.Reigns[za0012].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Reigns", za0012)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "OverrideClock"
 			o = append(o, 0xad, 0x4f, 0x76, 0x65, 0x72, 0x72, 0x69, 0x64, 0x65, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.OverrideClock)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Metadata"
 			o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x61, 0x64, 0x61, 0x74, 0x61)
 			if z.Metadata == nil {
@@ -4897,22 +5006,70 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "StepClock")
 				return
 			}
-		case "Reigns":
+		case "Renames":
 			var zb0020 uint32
 			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Renames")
+				return
+			}
+			if cap(z.Renames) >= int(zb0020) {
+				z.Renames = (z.Renames)[:zb0020]
+			} else {
+				z.Renames = make([]Rename, zb0020)
+			}
+			for za0011 := range z.Renames {
+				var zb0021 uint32
+				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Renames", za0011)
+					return
+				}
+				for zb0021 > 0 {
+					zb0021--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Renames", za0011)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Command":
+						z.Renames[za0011].Command, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Renames", za0011, "Command")
+							return
+						}
+					case "Merge":
+						z.Renames[za0011].Merge, bts, err = msgp.ReadBoolBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Renames", za0011, "Merge")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Renames", za0011)
+							return
+						}
+					}
+				}
+			}
+		case "Reigns":
+			var zb0022 uint32
+			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reigns")
 				return
 			}
-			if cap(z.Reigns) >= int(zb0020) {
-				z.Reigns = (z.Reigns)[:zb0020]
+			if cap(z.Reigns) >= int(zb0022) {
+				z.Reigns = (z.Reigns)[:zb0022]
 			} else {
-				z.Reigns = make([]Reign, zb0020)
+				z.Reigns = make([]Reign, zb0022)
 			}
-			for za0011 := range z.Reigns {
-				bts, err = z.Reigns[za0011].UnmarshalMsg(bts)
+			for za0012 := range z.Reigns {
+				bts, err = z.Reigns[za0012].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Reigns", za0011)
+					err = msgp.WrapError(err, "Reigns", za0012)
 					return
 				}
 			}
@@ -5019,9 +5176,13 @@ func (z *Topology) Msgsize() (s int) {
 	} else {
 		s += 1 + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 9 + msgp.Uint64Size
 	}
-	s += 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
-	for za0011 := range z.Reigns {
-		s += z.Reigns[za0011].Msgsize()
+	s += 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.ArrayHeaderSize
+	for za0011 := range z.Renames {
+		s += 1 + 8 + msgp.StringPrefixSize + len(z.Renames[za0011].Command) + 6 + msgp.BoolSize
+	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0012 := range z.Reigns {
+		s += z.Reigns[za0012].Msgsize()
 	}
 	s += 14 + msgp.Uint64Size + 9
 	if z.Metadata == nil {

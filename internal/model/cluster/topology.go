@@ -129,6 +129,8 @@ type Topology struct {
 	// BlindBaton is the number of the last whose step began with no word from some node.
 	BlindBaton uint64 `msg:",omitempty"`
 	StepClock  uint64 `msg:",omitempty"` // the Cut.Clock at which the last step of all began
+	// Renames have begun and not ended. Replace the list rather than change it. It needs Version7.
+	Renames []Rename `msg:",omitempty"`
 
 	Reigns []Reign `msg:",omitempty"` // by group, of those that have had one; see Reign and SetReign
 	// OverrideClock is the Cut.Clock after the last override, which unlike a reign may lose entries.

@@ -20,13 +20,10 @@ func TestRulesWithoutAClusterAreReadAsTodays(t *testing.T) {
 
 func TestAnUnconfirmedRuleLeavesTheOthersInForce(t *testing.T) {
 	rules := []cluster.RetentionRule{{Selector: `{_db="plant/raw"}`, KeepNanos: 7}, {Selector: "wind", KeepNanos: 3}}
-	policies := Readings(rules, Unconfirmed(&cluster.Topology{Retention: rules, FormerRetention: cluster.Version3}))
-	if len(policies) != 2 {
-		t.Fatalf("there are %d readings", len(policies))
-	}
-	for i, p := range policies {
+	for _, former := range []cluster.Version{cluster.FirstVersion, cluster.Version3} {
+		p := NewPolicy(Spell(&cluster.Topology{Retention: rules, FormerRetention: former}), nil)
 		if got := p.Keep(series.Series{Name: "wind"}); got != 3 {
-			t.Errorf("reading %d keeps %d", i, got)
+			t.Errorf("the reading of version %d keeps %d", former, got)
 		}
 	}
 }

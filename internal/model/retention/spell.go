@@ -21,19 +21,6 @@ func Spell(t *cluster.Topology) []Rule {
 	return rules
 }
 
-// Readings returns all that a cluster may make of some rules, given which of them it calls Unconfirmed.
-func Readings(list []cluster.RetentionRule, unconfirmed []bool) (policies []Policy) {
-	if !slices.Contains(unconfirmed, true) {
-		return []Policy{NewPolicy(SpellList(list), nil)}
-	}
-	for _, former := range []cluster.Version{cluster.FirstVersion, cluster.Version3} {
-		if t := (&cluster.Topology{Retention: list, FormerRetention: former}); slices.Equal(Unconfirmed(t), unconfirmed) {
-			policies = append(policies, NewPolicy(Spell(t), nil))
-		}
-	}
-	return policies
-}
-
 // SpellAlike reports whether two topologies have the same rules, with the same meaning.
 func SpellAlike(a, b *cluster.Topology) bool {
 	return slices.Equal(a.Retention, b.Retention) && a.FormerReading() == b.FormerReading() && a.RetentionResets == b.RetentionResets && a.StandbyClock() == b.StandbyClock()
@@ -66,7 +53,7 @@ func spellFormer(v cluster.Version, list []cluster.RetentionRule) []Rule {
 	return asText(list)
 }
 
-// SpellList is Spell for rules that are all confirmed. Whoever has rules but no topology uses this, or Readings.
+// SpellList is Spell for rules that are all confirmed. Whoever has rules but no topology uses this.
 func SpellList(list []cluster.RetentionRule) (rules []Rule) {
 	for _, r := range list {
 		parts, err := selector.RuleParts(r.Selector)

@@ -171,6 +171,7 @@ func TestARenameLeavesNoDuePointToHoldUnderTheOldName(t *testing.T) {
 			number, _ := r.takeBaton(through)
 			r.Must(r.on(through, time.Minute, func(ctx context.Context, n *node.Node) error {
 				pick := leaders.SparedRequest{Selectors: []string{"flag"}, First: math.MinInt64, Last: math.MaxInt64}
+				pick.Clock = through.Process.Wall().UnixNano() // as another group's cut-off may say
 				_, err := n.Leaders.MoveSpared(ctx, number, pick, series.Renaming{Name: "running"})
 				return err
 			}))

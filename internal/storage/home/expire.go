@@ -10,7 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
-	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -126,11 +125,15 @@ func (r *replica) lastExpiring(ctx context.Context, n *retention.Narrowing) (int
 }
 
 // serveRetention takes a version of the topology for an index.
-func (s *Service) serveRetention(ctx context.Context, req *leaders.Question) (*rpc.Empty, error) {
+func (s *Service) serveRetention(ctx context.Context, req *leaders.Question) (*leaders.RetentionReply, error) {
 	for {
 		r, err := s.leader(req.Group)
-		if err != nil || r.expirer.inForce.Load() >= req.Index {
-			return &rpc.Empty{}, err
+		if err != nil {
+			return nil, err
+		}
+		if r.expirer.inForce.Load() >= req.Index {
+			reached, _ := logTime(r.state.Rules())
+			return &leaders.RetentionReply{Reached: max(reached, 0)}, nil
 		}
 		s.wake.Notify()
 		if err := sched.Sleep(ctx, s.Runtime, 20*time.Millisecond); err != nil {

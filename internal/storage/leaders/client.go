@@ -81,11 +81,8 @@ func (c *Client) KeepHolding(ctx context.Context, cut cluster.Cut, fresh bool) e
 
 // AwaitRetention returns once every group applies the rules that this node knows, or later ones.
 func (c *Client) AwaitRetention(ctx context.Context) error {
-	version := c.Control.Topology().Version
-	return c.inEveryGroup(ctx, func(group cluster.GroupID, _ uint64) error {
-		_, err := route.Call(ctx, c.Router, group, RetentionMethod, &Question{group, version})
-		return err
-	})
+	_, err := c.ExpiryTime(ctx)
+	return err
 }
 
 // Fence opens, renews or closes a restore's epoch in all groups, and returns the points that its attempt has brought

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
-//msgp:vartuple Summary Question DeleteRequest DeleteReply ClaimRequest MirrorRequest FenceRequest FenceReply Erasing
+//msgp:vartuple Summary Question DeleteRequest DeleteReply ClaimRequest MirrorRequest FenceRequest FenceReply Erasing RetentionReply
 //msgp:replace cluster.Version with:uint16
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -18,7 +18,7 @@ import (
 var (
 	SealMethod      = rpc.NewMethod[Question, cluster.Position]("home.Seal")
 	HoldMethod      = rpc.NewMethod[Question, rpc.Empty]("home.Hold")
-	RetentionMethod = rpc.NewMethod[Question, rpc.Empty]("home.Retention")
+	RetentionMethod = rpc.NewMethod[Question, RetentionReply]("home.Retention")
 	DeleteMethod    = rpc.NewMethod[DeleteRequest, DeleteReply]("home.Delete")
 	ClaimMethod     = rpc.NewMethod[ClaimRequest, state.DeleteID]("home.Claim")
 	MirrorMethod    = rpc.NewMethod[MirrorRequest, rpc.Empty]("home.MirrorIDs")
@@ -35,6 +35,9 @@ var erasingMethod = rpc.NewMethod[Question, Erasing]("leaders.Erasing")
 
 // Erasing says whether a node runs a delete or a replacement that comes before a baton.
 type Erasing struct{ Before bool }
+
+// RetentionReply has the time from which a group's logged cut-offs count back. It is zero if there are none, and from release 0.6.1.
+type RetentionReply struct{ Reached int64 }
 
 // Summary is the size and health of one group.
 type Summary struct {

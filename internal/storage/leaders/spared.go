@@ -109,8 +109,7 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 	case t.HeldBaton().Number != baton:
 		return 0, ErrBatonLost
 	}
-	pick.Generation, pick.Clock = t.Generation(), c.Runtime.Wall().UnixNano()
-	values, err := c.readSpared(ctx, cut, t.HomesAt(len(cut)), pick)
+	values, err := c.readSpared(ctx, cut, t, pick)
 	if err != nil {
 		return 0, err
 	}
@@ -135,8 +134,18 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 	return moved, c.Bestow(ctx, clearing, cut)
 }
 
-func (c *Client) readSpared(ctx context.Context, cut cluster.Cut, homes cluster.Homes, pick SparedRequest) ([]retention.Spared, error) {
-	found := make([][]retention.Spared, len(cut))
+// ListSpared returns the values that a request picks.
+func (c *Client) ListSpared(ctx context.Context, pick SparedRequest) ([]retention.Spared, error) {
+	cut, t, err := c.readSnapshot(ctx)
+	if err != nil || !t.Has(cluster.Version7) {
+		return nil, err
+	}
+	return c.readSpared(ctx, cut, t, pick)
+}
+
+func (c *Client) readSpared(ctx context.Context, cut cluster.Cut, t *cluster.Topology, pick SparedRequest) ([]retention.Spared, error) {
+	pick.Generation = t.Generation()
+	homes, found := t.HomesAt(len(cut)), make([][]retention.Spared, len(cut))
 	err := sched.Each(c.Runtime, len(cut), len(cut), func(g int) error {
 		req := pick
 		req.Group, req.Index = cluster.GroupID(g), cut[g]

@@ -6,27 +6,68 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
+// spansToCompare returns the spans in which the new series may have only points that the old ones have too. Any kind of point ends
+// a held value, so each kind gets its field's whole span, from a spared value on. An unfinished run has moved a part of that.
+func (c *Change) spansToCompare(moves, spared []*Move) (spans []*Move) {
+	if !c.Fresh || c.Merge {
+		return OfPoints(moves)
+	}
+	var fields []*Move
+	byField := map[series.Series]*Move{}
+	for _, m := range slices.Concat(moves, spared) {
+		field := byField[fieldOf(m.From)]
+		if field == nil {
+			field = new(*m)
+			byField[fieldOf(m.From)], fields = field, append(fields, field)
+		}
+		field.First, field.Last = min(field.First, m.First), max(field.Last, m.Last)
+	}
+	for _, field := range fields {
+		for _, kind := range []client.Type{"", client.Text, client.Stale} {
+			span := *field
+			span.From.Type, span.To.Type = kind, kind
+			spans = append(spans, &span)
+		}
+	}
+	return spans
+}
+
 // checkTargets compares the points of a move with those that its new series has in the same span. After an interruption they are the same.
 func (c *Change) checkTargets(ctx context.Context, cluster *client.Client, moves []*Move) error {
-	var targets []client.Series
+	var targets, marked []client.Series
 	byTarget := map[series.Series]*Move{}
 	for _, m := range moves {
-		targets, byTarget[keyOf(m.To)] = append(targets, m.To), m
+		byTarget[keyOf(m.To)] = m
+		if m.IsOfMarkers() {
+			marked = append(marked, m.To)
+		} else {
+			targets = append(targets, m.To)
+		}
 	}
 	first, last := extent(moves)
-	return eachExtent(ctx, cluster, exactly(targets, first, last), func(has *Move) error {
+	check := func(has *Move) error {
 		m := byTarget[keyOf(has.From)]
 		if m == nil || has.First > m.Last || has.Last < m.First {
 			return nil
 		}
 		return c.compare(ctx, cluster, m, max(m.First, has.First), min(m.Last, has.Last))
-	})
+	}
+	if len(targets) > 0 {
+		if err := eachExtent(ctx, cluster, exactly(targets, first, last), check); err != nil {
+			return err
+		}
+	}
+	if len(marked) == 0 {
+		return nil
+	}
+	return eachMarkersExtent(ctx, cluster, exactly(marked, first, last), check)
 }
 
 func extent(moves []*Move) (first, last int64) {
@@ -61,11 +102,13 @@ func (c *Change) compare(ctx context.Context, cluster *client.Client, m *Move, f
 		case gets.t == t && gets != has:
 			return fmt.Errorf("%s already has another value at %s: delete the points that are wrong from it, or from %s", m.To, client.At(time.Unix(0, t)), m.From)
 		case gets.t != t && !c.Merge:
-			return fmt.Errorf("%s already has other points among those of %s, the first at %s: pass --merge if they are one history",
-				m.To, m.From, client.At(time.Unix(0, t)))
+			return fmt.Errorf("%s already has other %s among the points of %s, the first at %s: pass --merge if they are one history",
+				m.To, kindNames[m.To.Type], m.From, client.At(time.Unix(0, t)))
 		}
 	}
 }
+
+var kindNames = map[client.Type]string{"": "numbers", client.Text: "text", client.Stale: "stale markers"}
 
 type point struct {
 	t    int64

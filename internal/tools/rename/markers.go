@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -14,6 +15,11 @@ import (
 
 // IsOfMarkers reports whether the move has stale markers in place of points.
 func (m *Move) IsOfMarkers() bool { return m.From.Type == client.Stale }
+
+// OfPoints leaves out the moves of stale markers.
+func OfPoints(moves []*Move) []*Move {
+	return slices.DeleteFunc(slices.Clone(moves), (*Move).IsOfMarkers)
+}
 
 // eachMarkersExtent is eachExtent for stale markers, which only an export brings.
 func eachMarkersExtent(ctx context.Context, cluster *client.Client, scope client.Scope, visit func(*Move) error) error {

@@ -26,10 +26,13 @@ type Change struct {
 	Labels     map[string]string // an empty value removes the label
 	// Merge allows a new series to have other points among those that it gets.
 	Merge bool
-	// Retention is the cluster's rules.
-	Retention []admin.RetentionRule
-	// Markers says that the cluster stores stale markers.
+	// Retention asks the cluster what it keeps. It is nil if no rule expires points.
+	Retention func(context.Context, []admin.NamedSeries) (*admin.Kept, error)
+	// Markers says that the cluster stores stale markers, spared values and Fields.
 	Markers bool
+	Fields  []admin.Field
+	// Fresh says that no earlier run is unfinished, so no points of the new series have come from the old ones.
+	Fresh bool
 }
 
 // Move is the points of one series.
@@ -39,45 +42,86 @@ type Move struct {
 	Points      int64
 
 	keep int64 // the age at which points expire under both names, or zero
+	due  bool  // all its points have that age
 	// If it has been copied, the new series may have its points up to copiedTo.
 	copied   bool
 	copiedTo int64
 }
 
-// Plan counts what is left to do, and checks that no two histories would be mixed. A device's moves are neighbours if
-// they expire alike.
-func (c *Change) Plan(ctx context.Context, cluster *client.Client) (moves []*Move, _ error) {
+// Plan is what is left to do.
+type Plan struct {
+	// Moves has a device's as neighbours if they expire alike.
+	Moves []*Move
+	// Spared counts the values that move although their points have expired.
+	Spared int
+}
+
+// Plan counts what is left to do, and checks that no two histories would be mixed, and no held value changed.
+func (c *Change) Plan(ctx context.Context, cluster *client.Client) (*Plan, error) {
+	moves, err := c.list(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	spared, err := c.listSpared(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	all := slices.Concat(moves, spared)
+	if err := cmp.Or(checkDistinct(all), c.checkFields(all)); err != nil {
+		return nil, err
+	}
+	for some := range slices.Chunk(c.spansToCompare(moves, spared), stepSeries) {
+		if err := c.checkTargets(ctx, cluster, some); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.checkSpared(ctx, cluster, moves, spared); err != nil {
+		return nil, err
+	}
+	devices := make(map[*Move]series.Device, len(moves))
+	for _, m := range moves {
+		devices[m] = keyOf(m.From).Device
+	}
+	slices.SortStableFunc(moves, func(a, b *Move) int { return cmp.Or(cmp.Compare(a.keep, b.keep), cmp.Compare(devices[a], devices[b])) })
+	return &Plan{Moves: moves, Spared: len(OfPoints(spared))}, nil
+}
+
+// list returns the moves of points and of stale markers.
+func (c *Change) list(ctx context.Context, cluster *client.Client) (moves []*Move, _ error) {
 	scope := client.Scope{Selectors: c.Selectors, Start: c.Start, End: c.End, Type: client.All}
 	add := func(m *Move) (err error) {
-		if m.To, err = c.apply(m.From); err == nil && keyOf(m.To) != keyOf(m.From) {
-			moves = append(moves, m)
-		}
+		moves, err = c.appendMove(moves, m)
 		return err
 	}
 	err := eachExtent(ctx, cluster, scope, add)
 	if err == nil && c.Markers {
 		err = eachMarkersExtent(ctx, cluster, scope, add)
 	}
-	if err == nil {
-		moves, err = c.checkRetention(ctx, cluster, moves)
-	}
 	if err != nil {
 		return nil, err
 	}
-	sources, keys := map[series.Series]client.Series{}, make(map[*Move]series.Device, len(moves))
+	return moves, c.checkRetention(ctx, moves)
+}
+
+// appendMove gives a move its To, and leaves it out if that is no other series.
+func (c *Change) appendMove(moves []*Move, m *Move) (_ []*Move, err error) {
+	m.To, err = c.apply(m.From)
+	if err != nil || keyOf(m.To) == keyOf(m.From) {
+		return moves, err
+	}
+	return append(moves, m), nil
+}
+
+// checkDistinct goes by fields, since one's text would end another's numbers.
+func checkDistinct(moves []*Move) error {
+	sources := map[series.Series]client.Series{}
 	for _, m := range moves {
-		if other, taken := sources[keyOf(m.To)]; taken && !m.IsOfMarkers() {
-			return nil, fmt.Errorf("%s and %s would both become %s: rename one, and then the other with --merge", other, m.From, m.To)
+		if other, taken := sources[fieldOf(m.To)]; taken && fieldOf(other) != fieldOf(m.From) {
+			return fmt.Errorf("%s and %s would both become %s: rename one, and then the other with --merge", other, m.From, m.To)
 		}
-		sources[keyOf(m.To)], keys[m] = m.From, keyOf(m.From).Device
+		sources[fieldOf(m.To)] = m.From
 	}
-	slices.SortStableFunc(moves, func(a, b *Move) int { return cmp.Or(cmp.Compare(a.keep, b.keep), cmp.Compare(keys[a], keys[b])) })
-	for some := range slices.Chunk(slices.DeleteFunc(slices.Clone(moves), (*Move).IsOfMarkers), stepSeries) {
-		if err := c.checkTargets(ctx, cluster, some); err != nil {
-			return nil, err
-		}
-	}
-	return moves, nil
+	return nil
 }
 
 func (c *Change) apply(from client.Series) (client.Series, error) {
@@ -85,13 +129,13 @@ func (c *Change) apply(from client.Series) (client.Series, error) {
 	return client.Series{Name: series.Field(to.Name), Labels: maps.Collect(series.Labels(to.Device)), Type: from.Type}, err
 }
 
-// moveSpared moves the values that outlast their expired points, of some devices or else of all. It needs the baton.
-func (c *Change) moveSpared(ctx context.Context, cluster *client.Client, devices []map[string]string) (int, error) {
-	return cluster.MoveSpared(ctx, client.SparedMove{Selectors: c.Selectors, Devices: devices, Start: c.Start, End: c.End, Name: c.Name, Labels: c.Labels})
+// fieldOf is the same for a field's numbers, text and stale markers.
+func fieldOf(s client.Series) series.Series {
+	return series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
 }
 
 func keyOf(s client.Series) series.Series {
-	key := series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
+	key := fieldOf(s)
 	switch s.Type {
 	case client.Text:
 		return key.Text()

@@ -2,89 +2,81 @@ package rename
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/retention"
 )
 
-// Each group moves its cut-offs at its own moments, so an old series may still show points that the new one refuses. Those
-// that are past retention under both names are therefore left to expire where they are. No clock decides what is erased.
+// Each group moves its cut-offs at its own moments, so an old series may still show points that the new one refuses. A rename
+// reads no clock: it asks how far the foremost group has come, and leaves the points that are then due under both names to expire.
 
-// expiryLag is well over the time for which a due point still shows.
-const expiryLag = 5 * time.Minute
+// lookupMoves keeps a request small, though its labels may be long.
+const lookupMoves = 100
 
-// checkRetention refuses a move into a rule that would drop points, and leaves out those that have only due ones.
-func (c *Change) checkRetention(ctx context.Context, in *client.Client, moves []*Move) (left []*Move, _ error) {
-	policies := c.policies()
-	if len(policies) == 0 {
-		return nil, errors.New("it is not certain what the retention rules keep: see `shardline admin retention`, and confirm them first")
+// dueTime is how long due points may take to go. A group moves its cut-offs at least once a minute.
+const dueTime = 90 * time.Second
+
+// lookUp returns what retention keeps of some series.
+func (c *Change) lookUp(ctx context.Context, all []admin.NamedSeries) (*admin.Kept, error) {
+	if c.Retention == nil {
+		return &admin.Kept{Keep: make([]int64, len(all))}, nil
 	}
-	if !slices.ContainsFunc(c.Retention, func(r admin.RetentionRule) bool { return r.Keep > 0 && !r.Suspended }) {
-		return moves, nil
-	}
-	now, err := clockOf(ctx, in)
+	kept, err := c.Retention(ctx, all)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("ask what retention keeps: %w", err)
 	}
-	for _, m := range moves {
-		var keeps []int64
-		for _, policy := range policies {
-			old, next := policy.Keep(keyOf(m.From)), policy.Keep(keyOf(m.To))
-			if from := retention.CountBack(now, next); (old == 0 || old > next) && m.First < from {
-				return nil, fmt.Errorf("retention would drop the points of %s before %s: change its rule, or move only later ones with --start", m.To, client.At(time.Unix(0, from)))
+	return kept, nil
+}
+
+// checkRetention refuses a move into a rule that would drop points, and notes how each move's points expire.
+func (c *Change) checkRetention(ctx context.Context, moves []*Move) error {
+	for some := range slices.Chunk(moves, lookupMoves) {
+		var names []admin.NamedSeries
+		for _, m := range some {
+			for _, s := range []client.Series{m.From, m.To} {
+				names = append(names, admin.NamedSeries{Name: s.Name, Labels: s.Labels})
 			}
-			keeps = append(keeps, old, next)
 		}
-		if !slices.Contains(keeps, 0) {
-			m.keep = slices.Max(keeps)
+		kept, err := c.lookUp(ctx, names)
+		if err != nil {
+			return err
 		}
-		if m.Last >= retention.CountBack(now, m.keep) || uint64(m.Last-m.First) > uint64(expiryLag) { // or a clock that is ahead would hide them
-			left = append(left, m)
+		for i, m := range some {
+			if err := m.noteRetention(kept.Reached, kept.Keep[2*i], kept.Keep[2*i+1]); err != nil {
+				return err
+			}
 		}
 	}
-	return left, nil
+	return nil
 }
 
-// policies returns what the rules in force may mean. There is more than one only while some are unconfirmed.
-func (c *Change) policies() []retention.Policy {
-	var (
-		rules       []cluster.RetentionRule
-		unconfirmed []bool
-	)
-	for _, r := range c.Retention {
-		if !r.Suspended {
-			rules, unconfirmed = append(rules, cluster.RetentionRule{Selector: r.Selector, KeepNanos: int64(r.Keep)}), append(unconfirmed, r.Unconfirmed)
+// noteRetention takes the ages at which points expire under the old name and the new.
+func (m *Move) noteRetention(reached, old, next int64) error {
+	cutoff := retention.CountBack(reached, next)
+	if old != 0 && old <= next {
+		m.keep, m.due = next, m.Last < cutoff
+	} else if m.First < cutoff {
+		return fmt.Errorf("retention would drop the points of %s before %s: change its rule, or move only later ones with --start",
+			m.To, client.At(time.Unix(0, cutoff)))
+	}
+	return nil
+}
+
+// Left returns the moves that remain after a run, once the points that are due have had the time to expire.
+func (c *Change) Left(ctx context.Context, cluster *client.Client) ([]*Move, error) {
+	const look = time.Second
+	for waited := time.Duration(0); ; waited += look {
+		moves, err := c.list(ctx, cluster)
+		if err != nil || len(moves) == 0 || waited >= dueTime || slices.ContainsFunc(moves, func(m *Move) bool { return !m.due }) {
+			return moves, err
+		}
+		if err := sched.Sleep(ctx, sched.Real, look); err != nil {
+			return moves, err
 		}
 	}
-	return retention.Readings(rules, unconfirmed)
-}
-
-// keptFrom returns a time from which no group's cut-off refuses points yet.
-func keptFrom(ctx context.Context, in *client.Client, keep int64) (int64, error) {
-	if keep == 0 {
-		return math.MinInt64, nil
-	}
-	now, err := clockOf(ctx, in)
-	return retention.CountBack(now, keep), err
-}
-
-// clockOf returns a node's time, if this machine agrees. Groups go by a majority, so one clock must not decide.
-func clockOf(ctx context.Context, in *client.Client) (int64, error) {
-	scope := exactly([]client.Series{{Name: "_"}}, 0, 0)
-	scope.Start, scope.End = "now-1s", "now"
-	answer, err := in.Aggregate(ctx, &client.AggregateRequest{Scope: scope, Functions: []client.Function{client.Count}})
-	if err != nil {
-		return 0, err
-	}
-	if off := time.Since(time.Unix(0, answer.End)).Abs(); off > expiryLag {
-		return 0, fmt.Errorf("a node's clock and this machine's differ by %v, so it is not certain what retention keeps: set the one that is wrong", off.Round(time.Second))
-	}
-	return answer.End, nil
 }

@@ -1,30 +1,25 @@
 package rename
 
 import (
-	"fmt"
-	"net/http"
-	"net/http/httptest"
-	"strings"
+	"math/rand/v2"
 	"testing"
-	"time"
-
-	"github.com/shardline/shardline/client"
 )
 
-func TestOneWrongClockDecidesNothing(t *testing.T) {
-	for _, off := range []time.Duration{-time.Hour, 0, time.Hour} {
-		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Content-Type", "application/json")
-			fmt.Fprintf(w, `{"end":%d,"series":[]}`, time.Now().Add(off).UnixNano())
-		}))
-		t.Cleanup(node.Close)
-		in, err := client.New(client.Config{URLs: []string{node.URL}})
-		if err != nil {
-			t.Fatal(err)
+// The model goes point by point: a move is refused if the new name drops a point, unless the old one's rule is at least as strict.
+func TestAMoveIsRefusedOrDueAsItsPointsAre(t *testing.T) {
+	const reached = 100
+	rng := rand.New(rand.NewPCG(1, 2))
+	drops := func(keep, at int64) bool { return keep != 0 && at < reached-keep }
+	for range 10_000 {
+		old, next, m := 10*rng.Int64N(4), 10*rng.Int64N(4), &Move{First: 60 + rng.Int64N(40)}
+		m.Last = m.First + rng.Int64N(20)
+		isStricter, loses, due := next != 0 && (old == 0 || next < old), false, true
+		for at := m.First; at <= m.Last; at++ {
+			loses, due = loses || drops(next, at), due && drops(old, at) && drops(next, at)
 		}
-		_, err = keptFrom(t.Context(), in, int64(time.Hour))
-		if in.Close(); off == 0 && err != nil || off != 0 && !strings.Contains(fmt.Sprint(err), "differ by") {
-			t.Errorf("with a clock that is off by %v: %v", off, err)
+		err := m.noteRetention(reached, old, next)
+		if (err != nil) != (isStricter && loses) || err == nil && m.due != due {
+			t.Fatalf("%+v from a rule of %d to one of %d: %v", m, old, next, err)
 		}
 	}
 }

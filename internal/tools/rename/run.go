@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -52,17 +53,26 @@ func (j *Job) Run(ctx context.Context, moves []*Move) error {
 			return err
 		}
 	}
-	return j.Cluster.BetweenDeletes(ctx, func(ctx context.Context) error { return j.moveSpared(ctx, nil) })
+	return j.Cluster.BetweenDeletes(ctx, func(ctx context.Context) error {
+		kept, err := j.Change.lookUp(ctx, nil)
+		if err != nil {
+			return err
+		}
+		return j.moveSpared(ctx, nil, kept.Reached)
+	})
 }
 
 // moveSpared takes the devices of some moves, or else all. A device keeps its spared values only while it has points, so that
 // must come between the copy of a step and its erasure.
-func (j *Job) moveSpared(ctx context.Context, step []*Move) error {
+func (j *Job) moveSpared(ctx context.Context, step []*Move, dueBy int64) error {
+	if !j.Change.Markers {
+		return nil
+	}
 	var devices []map[string]string
 	for _, m := range step {
 		devices = append(devices, m.From.Labels)
 	}
-	moved, err := j.Change.moveSpared(ctx, j.Cluster, slices.CompactFunc(devices, maps.Equal))
+	moved, err := j.Cluster.MoveSpared(ctx, j.Change.sparedMove(slices.CompactFunc(devices, maps.Equal), dueBy))
 	j.Spared += moved
 	return err
 }
@@ -136,9 +146,16 @@ type tally struct{ all, shown int64 }
 // move moves the points of some series up to a time. That is all of them, unless there is one series with more than limit.
 func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, _ tally, _ error) {
 	first, last := extent(step)
-	kept, err := keptFrom(ctx, j.Cluster, step[0].keep)
-	if first = max(first, kept); err != nil || first > last {
-		return last, tally{}, err
+	var dueBy int64
+	if step[0].keep != 0 {
+		kept, err := j.Change.lookUp(ctx, nil)
+		if err != nil {
+			return 0, tally{}, err
+		}
+		dueBy, first = kept.Reached, max(first, retention.CountBack(kept.Reached, step[0].keep))
+	}
+	if first > last {
+		return last, tally{}, nil
 	}
 	var sources, targets []client.Series
 	erase, moveOf := &client.Replacement{Reason: "renamed, the first to " + step[0].To.String()}, map[series.Series]*Move{}
@@ -174,7 +191,7 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 	if _, failure := writer.Close(); err != nil || failure != nil {
 		return 0, tally{}, cmp.Or(err, explainRefusal(failure))
 	}
-	if err := j.moveSpared(ctx, step); err != nil {
+	if err := j.moveSpared(ctx, step, dueBy); err != nil {
 		return 0, tally{}, err
 	}
 	erase.Start, erase.End, erase.UnchangedSince = client.At(time.Unix(0, first)), client.At(time.Unix(0, last+1)), in.Snapshot

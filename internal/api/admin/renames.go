@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+)
+
+// The endpoints that a rename needs beside those of points.
+const (
+	RenamesPath         = "/api/v1/admin/renames"
+	RetentionLookupPath = "/api/v1/admin/retention/lookup"
+)
+
+// RenameChange records that a rename has begun, or has ended.
+type RenameChange struct {
+	Command string `json:"command"` // which names it, and has neither --merge nor --yes
+	Merge   bool   `json:"merge,omitempty"`
+	Ended   bool   `json:"ended,omitempty"`
+}
+
+// Renames are those that have begun and not ended.
+type Renames struct {
+	Commands []string `json:"commands"`
+}
+
+// NamedSeries is a series of numbers or of text.
+type NamedSeries struct {
+	Name   string            `json:"name"`
+	Labels map[string]string `json:"labels,omitempty"`
+}
+
+// RetentionLookup asks what the rules keep of some series, which need not exist.
+type RetentionLookup struct {
+	Series []NamedSeries `json:"series"`
+}
+
+// Kept answers that. No group has yet expired a point that is younger at the time Reached than its series' Keep.
+type Kept struct {
+	Reached int64   `json:"reached_ns"`
+	Keep    []int64 `json:"keep_ns"` // for each series; zero is for ever
+}
+
+// Renames returns the commands of the unfinished ones.
+func (c *Client) Renames(ctx context.Context) ([]string, error) {
+	var list Renames
+	err := c.do(ctx, http.MethodGet, RenamesPath, nil, &list)
+	return list.Commands, err
+}
+
+// ChangeRename may be repeated.
+func (c *Client) ChangeRename(ctx context.Context, change RenameChange) error {
+	return c.do(ctx, http.MethodPost, RenamesPath, change, nil)
+}
+
+// LookUpRetention reads no clock of this machine or of the node.
+func (c *Client) LookUpRetention(ctx context.Context, series []NamedSeries) (*Kept, error) {
+	kept := new(Kept)
+	return kept, c.do(ctx, http.MethodPost, RetentionLookupPath, RetentionLookup{series}, kept)
+}

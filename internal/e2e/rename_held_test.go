@@ -1,0 +1,123 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/client"
+)
+
+var varying = regexp.MustCompile(`"snapshot":"[^"]*"|"cost":\{[^}]*\}`)
+
+// heldAnswers returns the states, held means and means of lines of a selector's series.
+func (s *site) heldAnswers(selector string, start, end time.Time) (all string) {
+	s.t.Helper()
+	for _, q := range [][2]string{
+		{"states", `"type": "all"`},
+		{"aggregate", `"interpolate": "previous", "every": "6h", "functions": ["time_weighted_mean", "coverage"]`},
+		{"aggregate", `"every": "6h", "functions": ["time_weighted_mean"]`},
+	} {
+		answer := s.answerTo("/api/v1/"+q[0], fmt.Sprintf(`{"series": [%q], "start": %d, "end": %d, %s}`, selector, start.UnixNano(), end.UnixNano(), q[1]))
+		if !strings.HasPrefix(answer, "200") {
+			s.t.Fatal(answer)
+		}
+		all += varying.ReplaceAllString(answer, "") + "\n"
+	}
+	return all
+}
+
+// The rule: under the new name, answers about held values are those that the old name gave.
+func TestARenameChangesNoHeldValue(t *testing.T) {
+	t.Parallel()
+	s, rng, now := newSite(t, 1), rand.New(rand.NewPCG(1, 2)), time.Now().Truncate(time.Second)
+	hour := func(i int) time.Time { return now.Add(time.Duration(i-100) * time.Hour) }
+	writer, north := s.client.NewBulkWriter(t.Context(), client.BulkOptions{}), map[string]string{"_measurement": "m", "site": "north"}
+	for f := range 15 {
+		for _, i := range rng.Perm(20 + 40*(f%3))[:2+f] { // some fields have only expired points
+			p := client.Points{Series: client.Series{Name: fmt.Sprint("f", f), Labels: north}, T: []int64{hour(i).UnixNano()}, V: []float64{0}}
+			switch rng.IntN(5) {
+			case 0:
+				p.Type = client.Stale
+			case 1:
+				p.Type, p.V, p.Text = client.Text, nil, []string{"no reading at present"}
+			default:
+				p.V[0] = float64(rng.IntN(9))
+			}
+			s.check(writer.Send([]client.Points{p}, nil))
+		}
+	}
+	must(writer.Close())
+	s.shardline("field", "set", "f5", "--hold", "3h")
+	answers := func(site string) string {
+		integrals := fmt.Sprintf(`SELECT integral(f5), integral(f8), integral(f14) FROM m WHERE site = '%s' AND time >= %d AND time < %d`,
+			site, hour(51).UnixNano(), now.UnixNano())
+		return s.heldAnswers(fmt.Sprintf("{site=%q}", site), hour(51), now) + s.answerTo("/query?q="+url.QueryEscape(integrals), "")
+	}
+	want := answers("north")
+	s.wantText(want, `"integral_2"`, "no reading")
+	s.shardline("admin", "retention", "--keep", "49h30m", "--yes")
+	s.shardline("admin", "retention", "--keep", "70h", "--match", `{site="west"}`, "--yes")
+	s.shardline("admin", "retention", "--keep", "forever", "--match", `{site="east"}`, "--yes")
+	from := "north"
+	for _, to := range []string{"south", "west", "east", "north"} {
+		s.shardline("admin", "rename", fmt.Sprintf("{site=%q}", from), "--label", "site="+to, "--yes")
+		got := answers(to)
+		if strings.ReplaceAll(got, to, "north") != want {
+			t.Fatalf("the site %s has\n%s\nand should have\n%s", to, got, want)
+		}
+		if left := answers(from); strings.Contains(left, from) {
+			t.Fatalf("the old name has %s", left)
+		}
+		from = to
+	}
+}
+
+func TestARenameThatWouldChangeAHeldValueIsRefused(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	ago := func(hours time.Duration) int64 { return now.Add(-hours * time.Hour).UnixNano() }
+	s.write(fmt.Sprintf(`m,turbine=T1 running=1,pitch=3 %[1]d
+m,turbine=T1 power=1,wind=1,speed=1 %[2]d
+m,turbine=T1 noisy="Bad",early=5 %[3]d
+m,turbine=T1 power=2,wind=2,speed=2,pitch=4 %[4]d
+m,turbine=T2 rated=3000 %[1]d
+m,turbine=T2 power=7 %[4]d
+m,turbine=T2,part=gear oil=7 %[4]d`, ago(100), ago(5), ago(4), ago(3)))
+	s.wantText(s.scrape("", "up", sampleAt(int(now.Unix()-markedFrom-9), 1), sampleAt(int(now.Unix()-markedFrom-1), 1)), "204")
+	s.wantText(s.scrape("", "down", sampleAt(int(now.Unix()-markedFrom-5), staleMarker)), "204")
+	s.shardline("admin", "retention", "--keep", "50h", "--yes")
+	s.shardline("field", "set", "power", "--hold", "10m")
+	s.shardline("field", "set", "wind", "--unit", "m/s")
+	want := s.heldAnswers(`{__name__=~".+"}`, now.Add(-9*time.Hour), now)
+	for says, args := range map[string][]string{
+		"field set output --hold=10m":           {"power", "--name", "output"},
+		"field set speed --hold=10m":            {"speed", "--name", "power"},
+		"field set breeze --unit=m/s":           {"wind", "--name", "breeze"},
+		"other text among":                      {"speed", "--name", "noisy"},
+		"other stale markers among":             {"up", "--name", "down"},
+		"other numbers among":                   {"pitch", "--name", "early"},
+		"would both become":                     {"speed", "noisy", "--name", "both"},
+		"field set running --hold=forever":      {"running", "--label", "turbine=T3"},
+		"shardline field set rated --hold=fore": {`power{turbine="T2"}`, "--label", "turbine=T3"},
+	} {
+		s.wantText(s.fails(says, append([]string{"admin", "rename", "--yes"}, args...)...), "nothing was changed")
+	}
+	if got := s.heldAnswers(`{__name__=~".+"}`, now.Add(-9*time.Hour), now); got != want {
+		t.Fatalf("the answers were\n%s\nand are\n%s", want, got)
+	}
+	s.shardline("status")
+	out, _ := s.run(binary, "admin", "rename", "running", "--name", "active")
+	s.wantText(out, "1 value that retention has spared")
+
+	s.shardline("field", "set", "output", "--hold=10m")
+	s.shardline("admin", "rename", `power{turbine="T1"}`, "--name", "output", "--yes")
+	s.shardline("admin", "rename", "speed", "--name", "noisy", "--merge", "--yes")
+	s.shardline("admin", "rename", "running", "--label", "turbine=T2", "--yes")
+	s.shardline("field", "set", "rated", "--hold=forever")
+	s.shardline("admin", "rename", `power{turbine="T2"}`, "running", "--label", "turbine=T3", "--yes")
+}

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// maxRenameBytes bounds the commands of all unfinished renames, which are part of the topology.
+const maxRenameBytes = 256 << 10
+
+// Renames returns the committed record of unfinished renames.
+func (n *Node) Renames(ctx context.Context) (admin.Renames, error) {
+	_, err := n.Control.ReadCut(ctx)
+	list := admin.Renames{Commands: []string{}}
+	for _, r := range n.Control.Topology().Renames {
+		list.Commands = append(list.Commands, r.Command)
+	}
+	return list, err
+}
+
+// ChangeRename adds a rename to that record, or takes it off.
+func (n *Node) ChangeRename(ctx context.Context, req admin.RenameChange) (struct{}, error) {
+	if strings.TrimSpace(req.Command) == "" || strings.ContainsFunc(req.Command, unicode.IsControl) {
+		return struct{}{}, cluster.Errorf(cluster.BadRequest, "command: it must be one line of text")
+	}
+	return struct{}{}, n.Control.Decide(ctx, func(t *cluster.Topology) error { return changeRename(t, req) })
+}
+
+func changeRename(t *cluster.Topology, req admin.RenameChange) error {
+	renames := slices.DeleteFunc(slices.Clone(t.Renames), func(r cluster.Rename) bool { return r.Command == req.Command })
+	if req.Ended {
+		t.Renames = renames
+		return nil
+	}
+	renames = append(renames, cluster.Rename{Command: req.Command, Merge: req.Merge})
+	bytes := 0
+	for _, r := range renames {
+		bytes += len(r.Command)
+	}
+	switch {
+	case t.Standby != nil:
+		return cluster.StandbyRefusal(cluster.BadRequest)
+	case !t.Has(cluster.Version7):
+		return cluster.Errorf(cluster.BadRequest, "the record of renames needs cluster version %d", cluster.Version7)
+	case bytes > maxRenameBytes:
+		return cluster.Errorf(cluster.BadRequest, "the commands of unfinished renames may have %d bytes together: "+
+			"give fewer selectors, or end those that `shardline status` lists", maxRenameBytes)
+	}
+	t.Renames = renames
+	return nil
+}
+
+// unfinishedRenames returns a problem for each.
+func unfinishedRenames(t *cluster.Topology) (problems []string) {
+	for _, r := range t.Renames {
+		command := r.Command
+		if r.Merge {
+			command += " --merge"
+		}
+		problems = append(problems, fmt.Sprintf("a rename is unfinished, so points may count under both names. "+
+			"Unless it still runs, finish it with this, or put --abandon in place of --yes: %s --yes", command))
+	}
+	return problems
+}
+
+// LookUpRetention goes by the cut-offs that the groups have logged, so this node's clock plays no part.
+func (n *Node) LookUpRetention(ctx context.Context, req admin.RetentionLookup) (*admin.Kept, error) {
+	if _, err := n.Control.ReadCut(ctx); err != nil {
+		return nil, err
+	}
+	policy := retention.NewPolicy(retention.Spell(n.Control.Topology()), nil)
+	kept := &admin.Kept{Keep: make([]int64, len(req.Series))}
+	for i, s := range req.Series {
+		kept.Keep[i] = policy.Keep(series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)})
+	}
+	var err error
+	kept.Reached, err = n.Leaders.ExpiryTime(ctx)
+	if err == nil && kept.Reached == 0 && slices.ContainsFunc(kept.Keep, func(keep int64) bool { return keep > 0 }) {
+		err = cluster.Errorf(cluster.Unavailable, "no group has said how far its points have expired: finish the upgrade, if one is under way")
+	}
+	return kept, err
+}
