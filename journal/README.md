@@ -40,10 +40,11 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [refreshes](refreshes.md) | The client names a few of its picks, and gets only what changed |
 | [aggregates](aggregates.md) | Exact aggregates and last values from the same pyramid |
 | [folds](folds.md) | One mergeable summary for fleet totals, ranks, integrals and conditions |
-| [series-that-take-turns](series-that-take-turns.md) | A group's lines are added up only if its series are shown to be separate devices |
+| [totals-by-labels](totals-by-labels.md) | Merged totals go by the labels that name devices, and lines are cut by a rule |
 | [kept-lines](kept-lines.md) | Keep the grid's lines, and borrow young runs |
 | [scans](scans.md) | Formulas, held values and bins |
 | [one-engine](one-engine.md) | Every aggregate as a fold; a fleet's median and a counter's energy |
+| [held-values](held-values.md) | A field's other kind ends its value, and a stored hold limits it |
 
 ## Storage
 
@@ -75,6 +76,8 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [fewer-guesses](fewer-guesses.md) | Other designs for the cold classic chart, none of which was kept |
 | [preloading](preloading.md) | Preload a call's offloaded slices |
 | [reading-a-store](reading-a-store.md) | A store is a disk with a higher price |
+| [spared-values](spared-values.md) | A value outlasts its point's expiry, and is logged before the purge |
+| [stale-markers](stale-markers.md) | A field's stale markers are a third, hidden series |
 
 ## Writes
 
@@ -102,6 +105,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [backup-catalogues](backup-catalogues.md) | Numbered catalogues that are only created, by one owner |
 | [restore-epochs](restore-epochs.md) | Epochs fence a restore's late writes, and why the simulation missed them |
 | [assumptions](assumptions.md) | What S3, its library and the kernel really promise |
+| [backup-scrub](backup-scrub.md) | How backups find rotten and archived files among those that they share |
 
 ## Cluster
 
@@ -122,7 +126,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [membership](membership.md) | Creating, finding and overriding a cluster |
 | [stated-membership](stated-membership.md) | The seeds say where a cluster is, and whether a node is alone |
 | [rolling-upgrades](rolling-upgrades.md) | One version for the cluster, and messages that may grow |
-| [dropping-old-versions](dropping-old-versions.md) | Upgrades roll only from cluster version 4 |
+| [dropping-old-versions](dropping-old-versions.md) | Upgrades roll only from cluster version 6, and older clusters stop as a whole |
 | [formats-of-version-6](formats-of-version-6.md) | The entries and fields that the fixes of 0.6.1 need |
 | [formats-of-version-5](formats-of-version-5.md) | The log, manifest and placement formats, designed once for all of 0.6.0 |
 | [splitting-groups](splitting-groups.md) | A cluster grows by forking its groups, one at a time |
@@ -141,6 +145,8 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [libraries](libraries.md) | What we took, and what we wrote |
 | [fewest-nodes](fewest-nodes.md) | Cover a round with the fewest nodes |
 | [cells](cells.md) | Cells: placing devices by a label |
+| [fields-and-devices](fields-and-devices.md) | Holds, units and the labels of devices lie in the topology, with a revision in each token |
+| [rebuilds-and-indexes](rebuilds-and-indexes.md) | Hold a rebuild back where it would overfill an index |
 
 ## Load and memory
 
@@ -181,6 +187,8 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [registry](registry.md) | Where tokens, boards and the trail are kept, and how a scope applies |
 | [boards-on-the-page](boards-on-the-page.md) | Boards on the page |
 | [states-on-the-page](states-on-the-page.md) | Timelines that hide no state; formulas, curves and bands; a simulated demo |
+| [holds-on-the-page](holds-on-the-page.md) | The page takes a stored hold, or asks for one |
+| [import-asks](import-asks.md) | Import asks with one command, and takes names and zones by rules |
 
 ## Testing and measuring
 
@@ -244,3 +252,4 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [reading-once](reading-once.md) | Read each summary once, and spread the reads |
 | [warm-regression](warm-regression.md) | Why a warm classic dashboard costs more than in 0.3.0 |
 | [warm-causes](warm-causes.md) | What made it dearer, found by running builds side by side, and what each cure gained |
+| [series-that-take-turns](series-that-take-turns.md) | A group's lines are added up only if its points show separate devices |
