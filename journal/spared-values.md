@@ -30,7 +30,7 @@ Only a range that begins near the cut-off, or a series with no kept point before
 - I meant to log a value only when a run had expired whole. But merges could then drop no expired point of a run that crosses the cut-off, as they used to. A quarter of a run is now enough. I did not measure the disk that this saves.
 - Groups move their cut-offs at their own moments. So a taker may refuse points that its giver still keeps, and a standby expires points that its source had not yet. Both would have kept an older value than the right one.
   The taker now spares what it refuses. A backup stores the values as of its own time too, which saves the standby a download of the oldest slices in each round.
-- I took a device in doubt for alive. With shelved slices and a rule for each field, 3 of 44 seeds then kept a dead device's values for as long as other devices had slices of its times.
+- I took a device in doubt for alive. With shelved slices and a rule for each field, 3 of 44 seeds then kept a dead device's values for as long as other devices had slices of its times. The leader then asked only about devices in doubt, and 1 of 60 seeds shelved a slice between its look and the entry.
 - A rename leaves points that are due to expire under the old name. Those would have become a new spared value there. So the move also sets the purge time past them.
 
 ## What it cannot do

@@ -249,7 +249,9 @@ func spareUnderFaults(seed uint64) sim.Result {
 		s := newSparing(r)
 		s.begin()
 		r.every(time.Second, s.changeAndCheck)
-		r.Torment(sim.Plan{For: time.Minute, LoseData: true, Moments: []string{"holder.Ranks", "holder.TimesAt", "holder.Merge", ".checkpoint"}})
+		r.Torment(sim.Plan{
+			For: time.Minute, LoseData: true, OneWrongClock: true, Moments: []string{"holder.Ranks", "holder.TimesAt", "holder.Merge", ".checkpoint"},
+		})
 		r.stopClients()
 		r.Await(recoveryLimit, r.settled)
 		for range 10 {
@@ -342,7 +344,7 @@ func (s *sparing) backUp() backedUpSparing {
 
 // besideSparedBackups runs main on a new cluster of another shape, with some backups of a source that has spared values.
 func besideSparedBackups(t *testing.T, main func(*rig, []backedUpSparing)) {
-	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+	run := func(seed uint64) sim.Result {
 		var past []backedUpSparing
 		made := simulateShape(seed, spareShape, func(r *rig) {
 			s := newSparing(r)
@@ -364,7 +366,11 @@ func besideSparedBackups(t *testing.T, main func(*rig, []backedUpSparing)) {
 			return made
 		}
 		return simulateShape(seed+seed%2<<20, spareShape, func(r *rig) { main(r, past) })
-	})
+	}
+	sim.Seeds(t, 6, run)
+	if result := run(39); result.Err != nil { // a dead device's slice is shelved again before the next move of the cut-offs
+		t.Errorf("seed 39: %v", result.Err)
+	}
 }
 
 func TestARestoreBringsSparedValuesBack(t *testing.T) {

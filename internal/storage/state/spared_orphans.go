@@ -53,8 +53,9 @@ func (r *record) surelyLives() bool {
 	}))
 }
 
-// Doubtful returns the series of each device that spares values, if it takes a file to tell whether that lives. It leaves out
-// those that can have lost no point since an index. A point that expires as its series' last gets a Spare.
+// Doubtful returns the series of each device that spares values, unless it surely lives. One that is surely dead comes too,
+// as a slice may be shelved before the next Retain. It leaves out those that can have lost no point since an index: a point that
+// expires as its series' last gets a Spare.
 func (s *State) Doubtful(since uint64) (devices [][]series.Series, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -71,7 +72,7 @@ func (s *State) Doubtful(since uint64) (devices [][]series.Series, _ error) {
 		if len(all) == 0 || r != all[0] || slices.ContainsFunc(all, (*record).surelyLives) {
 			continue
 		}
-		if (since == 0 || slices.ContainsFunc(all, changed)) && slices.ContainsFunc(all, s.maySpare) && s.mayLive(r.device, everyFile) {
+		if (since == 0 || slices.ContainsFunc(all, changed)) && slices.ContainsFunc(all, s.maySpare) {
 			var names []series.Series
 			for _, one := range all {
 				if !series.IsStale(one.name) {
