@@ -35,3 +35,6 @@ Markers and spared values already moved. Random series of all three kinds gave t
 | A spared value moves to a device with no points, or stays on one that loses all | Lost within a minute | Refused, unless its field holds `forever` |
 
 The second check is left out when a rename is resumed, since the other kinds may have come from it.
+
+`import --replace` of an unchanged file lost a value too, if that point had expired since the export: the span erased the spared value, and the file's point was too old to store.
+The entry now brings each series' last such point as its spared value. Leaving expired times alone would have ignored a correction of that value, and refusing would have stopped every file that reaches back to the cut-off.

@@ -121,3 +121,18 @@ m,turbine=T2,part=gear oil=7 %[4]d`, ago(100), ago(5), ago(4), ago(3)))
 	s.shardline("field", "set", "rated", "--hold=forever")
 	s.shardline("admin", "rename", `power{turbine="T2"}`, "running", "--label", "turbine=T3", "--yes")
 }
+
+// A step of a rename gives the time of the foremost group, which the old series' own may not have reached.
+func TestTheClusterListsTheValuesThatAreDueByATime(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	at := now.Add(-30 * time.Minute).UnixNano()
+	s.write(fmt.Sprintf("m running=1 %d\nm power=1 %d", at, now.UnixNano()))
+	s.shardline("admin", "retention", "--keep", "1h", "--yes")
+	for dueBy, want := range map[int64]int{0: 0, at + int64(time.Hour): 0, at + int64(time.Hour) + 1: 1} {
+		got := must(s.client.ListSpared(t.Context(), client.SparedMove{Selectors: []string{"running"}, DueBy: dueBy}))
+		if len(got) != want || want == 1 && got[0].T != at {
+			t.Errorf("by %d, these are due: %v", dueBy, got)
+		}
+	}
+}

@@ -15,3 +15,5 @@ mutant rename-unfinished node/renames.go 'Merge: req.Merge})' 'Merge: req.Merge}
 mutant rename-holds tools/rename/held.go 'len(differ) == 0' 'true' ./internal/e2e -run WouldChangeAHeldValue
 mutant rename-orphans tools/rename/held.go 'points <= losses[device]' 'points < 0' ./internal/e2e -run WouldChangeAHeldValue
 mutant rename-all-kinds tools/rename/check.go '!c.Fresh || c.Merge' 'true' ./internal/e2e -run WouldChangeAHeldValue
+mutant replace-spares storage/state/replace.go 'if len(e.Spared) > 0' 'if false' ./internal/e2e -run LastExpiredPoint
+mutant spared-due-by api/spared.go 'Clock: in.DueBy' 'Clock: 0' ./internal/e2e -run ListsTheValuesThatAreDue

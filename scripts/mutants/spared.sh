@@ -17,4 +17,4 @@ mutant spared-refused storage/home/transfer_copy.go 'p.offer(ctx, refused)' 'p.o
 mutant spared-restore backup/step.go 'len(p.spared) > 0' 'false' ./internal/sim/promises -run ARestoreBringsSpared
 mutant spared-standby backup/spared.go 'Mirror: true' 'Mirror: false' ./internal/sim/promises -run AStandbyHoldsTheValues
 mutant spared-standby-due backup/spared.go 'err != nil || clock == 0' 'true' ./internal/sim/promises -run AStandbySparesWhatFellDue
-mutant spared-rename-due storage/leaders/spared.go 't.Generation(), c.Runtime.Wall().UnixNano()' 't.Generation(), 0' ./internal/sim/promises -run ARenameLeavesNoDue
+mutant spared-rename-due storage/leaders/spared.go 'Mirror: true, Clock: pick.Clock' 'Mirror: true' ./internal/sim/promises -run ARenameLeavesNoDue

@@ -3,6 +3,7 @@ package home
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/repair"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -40,6 +41,7 @@ type Step struct {
 	Job      uint64
 	Files    []manifest.Built
 	Integers []uint32
+	Spared   []retention.Spared // as in state.Replace
 }
 
 // Steps answers StepsMethod.

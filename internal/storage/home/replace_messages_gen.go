@@ -4,6 +4,7 @@ package home
 
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/storage/state"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -377,8 +378,8 @@ func (z *StageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Of.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Of")
@@ -397,6 +398,14 @@ func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Integers)))
 	for za0002 := range z.Integers {
 		o = msgp.AppendUint32(o, z.Integers[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spared)))
+	for za0003 := range z.Spared {
+		o, err = z.Spared[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared", za0003)
+			return
+		}
 	}
 	return
 }
@@ -476,6 +485,27 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+		if cap(z.Spared) >= int(zb0004) {
+			z.Spared = (z.Spared)[:zb0004]
+		} else {
+			z.Spared = make([]retention.Spared, zb0004)
+		}
+		for za0003 := range z.Spared {
+			bts, err = z.Spared[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -494,7 +524,10 @@ func (z *Step) Msgsize() (s int) {
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size))
+	s += msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Spared {
+		s += z.Spared[za0003].Msgsize()
+	}
 	return
 }
 

@@ -70,6 +70,7 @@ func (s *staging) renew(id state.WriteID, steps int, until time.Duration) *state
 		if step.Of == id && step.Number < steps {
 			step.until, entry.Jobs = until, append(entry.Jobs, step.Job)
 			entry.Files, entry.Integers = append(entry.Files, step.Files...), append(entry.Integers, step.Integers...)
+			entry.Spared = append(entry.Spared, step.Spared...)
 		}
 	}
 	if len(entry.Jobs) < steps {
@@ -240,6 +241,9 @@ func (r *replica) buildStep(ctx context.Context, step *stagedStep, present int64
 	staged, err := r.state.Stage(part, ids)
 	if err == nil {
 		err = r.checkTooOld(ctx, part, staged.TooOld)
+	}
+	if err == nil && r.svc.Control.Topology().Has(cluster.Version7) {
+		step.Spared, err = lastRefused(part, staged.TooOld)
 	}
 	if err != nil {
 		return 0, err

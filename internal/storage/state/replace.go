@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/head"
@@ -36,6 +37,9 @@ type Replace struct {
 	Barred []Barred // as in Delete
 	// Emptied, if not nil, is applied once the spans are erased.
 	Emptied *Emptied
+	// Spared has the last new points that were too old to store. Each holds on, unless its series spares a later value.
+	// It needs cluster.Version7.
+	Spared []retention.Spared
 }
 
 // Replaced is a span of one series.
@@ -55,13 +59,16 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 		return &Result{}
 	}
 	if e.Seen != 0 && slices.ContainsFunc(e.Spans, func(span Replaced) bool {
-		return s.mayHaveGained(span, e.Seen-1) || len(e.Files) > 0 && s.mayHaveErased(span, e.Seen-1)
+		return s.mayHaveGained(span, e.Seen-1) || len(e.Files)+len(e.Spared) > 0 && s.mayHaveErased(span, e.Seen-1)
 	}) {
 		return &Result{Clash: true}
 	}
 	s.lastReplace = s.Applied
 	s.recordBar(e.Barred)
 	s.eraseSpans(e.Spans)
+	if len(e.Spared) > 0 {
+		s.bestow(&Bestow{Values: e.Spared})
+	}
 	if e.Emptied != nil {
 		e.Emptied.apply(s, nil)
 	}

@@ -4,14 +4,15 @@ package state
 
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		// array header, size 3
@@ -63,6 +64,14 @@ func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Emptied.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Emptied")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spared)))
+	for za0006 := range z.Spared {
+		o, err = z.Spared[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared", za0006)
 			return
 		}
 	}
@@ -276,6 +285,27 @@ func (z *Replace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+		if cap(z.Spared) >= int(zb0008) {
+			z.Spared = (z.Spared)[:zb0008]
+		} else {
+			z.Spared = make([]retention.Spared, zb0008)
+		}
+		for za0006 := range z.Spared {
+			bts, err = z.Spared[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spared", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -306,6 +336,10 @@ func (z *Replace) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Emptied.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Spared {
+		s += z.Spared[za0006].Msgsize()
 	}
 	return
 }

@@ -200,6 +200,11 @@ func (e *Bestow) apply(s *State, _ []byte) *Result {
 	if s.fencedOff(e.By) || s.regroupedSince(e.Checked) || s.Bars(e.Awaited) {
 		return &Result{Stale: true}
 	}
+	s.bestow(e)
+	return &Result{}
+}
+
+func (s *State) bestow(e *Bestow) {
 	freed := s.newFreeing()
 	for _, given := range e.Values {
 		if !e.changes(s, given) {
@@ -214,7 +219,6 @@ func (e *Bestow) apply(s *State, _ []byte) *Result {
 		s.setSparing(r, given.Value, purgeFrom)
 	}
 	freed.finish()
-	return &Result{}
 }
 
 func (e *Bestow) changes(s *State, given retention.Spared) bool {
