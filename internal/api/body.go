@@ -178,6 +178,7 @@ func (in *input) bePatient() {
 
 func (in *input) close() {
 	in.permit.Release()
+	in.server.streams.overdrawn.CompareAndSwap(&in.lease, nil)
 	in.server.bodies.Delete(in.body)
 	if in.gzip != nil {
 		gzipReaders.Put(in.gzip)

@@ -72,12 +72,27 @@ func (l *lease) grow(ctx context.Context, bytes int64) error {
 	l.wanted = bytes
 	rt := l.server.Runtime
 	for began := rt.Now(); ; l.waited = 0 {
+		if l.permit != nil && l.post != nil && l.post.Departed() {
+			return l.growDeparted(ctx, bytes, began)
+		}
 		err := l.queue(ctx, bytes, func() { l.evictFor(l.wanted) })
 		if err == nil || l.post == nil || !l.post.Departed() || rt.Now()-began > departedMemoryWait {
 			return err
 		}
 		_ = sched.Sleep(ctx, rt, write.CloseGrace) // an overloaded queue refuses at once
 	}
+}
+
+// growDeparted is for a write that no refusal makes give back what it holds. Several could wait for each other, as streams can.
+func (l *lease) growDeparted(ctx context.Context, bytes int64, began time.Duration) error {
+	rt := l.server.Runtime
+	for !l.tryGrow(bytes) && !l.server.streams.overdraw(l, bytes) {
+		l.evictFor(bytes)
+		if rt.Now()-began > departedMemoryWait || sched.Sleep(ctx, rt, memoryLook) != nil {
+			return errNoMemory
+		}
+	}
+	return nil
 }
 
 // queue waits for memory. The first call's meanwhile serves all later ones.

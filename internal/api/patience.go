@@ -37,7 +37,7 @@ func whileAwaited(r *http.Request) (context.Context, context.CancelFunc) {
 // streams is the bulk writes of a node.
 //
 // Each keeps its record batch while it asks for more memory, so several can wait for each other. One at a time may
-// therefore pass its share. It then goes on, and all others get their turns after it.
+// therefore pass its share. It then goes on, and all others get their turns after it. So may a post whose sender has left.
 type streams struct {
 	working   atomic.Int64 // those that do not wait for memory
 	overdrawn atomic.Pointer[lease]

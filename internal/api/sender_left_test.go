@@ -151,6 +151,29 @@ func TestAWriteThatFailsBeforeItsSenderCanLeaveIsCounted(t *testing.T) {
 	}
 }
 
+// Each holds a part of its client's share, and needs more than the others leave.
+func TestWritesWhoseSendersLeftDoNotWaitForEachOthersMemory(t *testing.T) {
+	const all = 100 << 20
+	s, inputs := newServer(Config{MemoryBytes: all}), make([]*input, 3)
+	for i := range inputs {
+		departed := &post{Post: write.Post{Sender: write.Sender{Left: func() bool { return true }}}}
+		inputs[i] = &input{lease: lease{server: s, post: departed}}
+		if err := inputs[i].grow(t.Context(), all*15/100); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var running sync.WaitGroup
+	for _, in := range inputs {
+		running.Go(func() {
+			defer in.close()
+			if err := in.grow(t.Context(), all*40/100); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	running.Wait()
+}
+
 // stalledCluster hands over each trip, and lands none.
 type stalledCluster struct {
 	write.Cluster
