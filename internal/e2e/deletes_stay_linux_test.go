@@ -61,36 +61,36 @@ func (s *site) sendChunked(node int, lines string) net.Conn {
 	return conn
 }
 
-// The second post comes after the delete, and hides when the first came.
-func TestAnOverdueWriteUndoesNoDeleteThoughAnotherFollowsIt(t *testing.T) {
+// All posts lie in one pause, and those after the delete are corrections. Another post follows each on its connection.
+func TestADeleteKeepsOutJustTheEarlierPostsOfAPause(t *testing.T) {
 	const paused, devices = 1, 20
 	s := newSite(t, 3)
 	s.check(s.Signal(paused, syscall.SIGSTOP))
-	var conns []net.Conn
-	for i := range devices {
-		send := []func(int, string) net.Conn{s.sendUnawaited, s.sendChunked}[i%2]
-		conns = append(conns, send(paused, fmt.Sprintf("m,turbine=T%d power=1 1", i)))
-	}
-	time.Sleep(5 * time.Second) // Telegraf's timeout
-	all := client.Deletion{Selectors: []string{"power"}}
-	must(s.client.Delete(t.Context(), all))
-	time.Sleep(100 * time.Millisecond) // more than the error in a time of arrival
-	for i, conn := range conns {
-		sendPost(conn, fmt.Sprintf("m,turbine=T%d pitch=2 2", i))
-	}
-	s.check(s.Signal(paused, syscall.SIGCONT))
-	for _, conn := range conns {
-		answers := bufio.NewReader(conn)
-		for range 2 {
-			answer, err := http.ReadResponse(answers, nil)
-			s.check(err)
-			s.check(answer.Body.Close())
+	postAndClose := func(from, to int) {
+		for i := from; i < to; i++ {
+			send := []func(int, string) net.Conn{s.sendUnawaited, s.sendChunked}[i%2]
+			conn := send(paused, fmt.Sprintf("m,turbine=T%d power=1 1", i))
+			sendPost(conn, fmt.Sprintf("m,turbine=T%d pitch=2 2", i))
+			s.check(conn.Close())
 		}
-		s.check(conn.Close())
 	}
-	all.DryRun = true
-	if back := must(s.client.Delete(t.Context(), all)); back.Points > 0 {
-		t.Errorf("%d deleted points are back", back.Points)
+	postAndClose(0, devices/2)
+	time.Sleep(5 * time.Second) // Telegraf's timeout
+	must(s.client.Delete(t.Context(), client.Deletion{Selectors: []string{"power"}}))
+	postAndClose(devices/2, devices)
+	s.check(s.Signal(paused, syscall.SIGCONT))
+	s.await("second posts", time.Minute, func() bool { return s.pointsOf(s.client, "pitch") == devices })
+	s.wantOnlyPowerOf(s.client, `power{turbine=~"T1."}`, devices/2)
+}
+
+func (s *site) pointsOf(c *client.Client, selector string) int64 {
+	return must(c.Delete(s.t.Context(), client.Deletion{Selectors: []string{selector}, DryRun: true})).Points
+}
+
+func (s *site) wantOnlyPowerOf(c *client.Client, corrected string, points int64) {
+	s.await("corrections", time.Minute, func() bool { return s.pointsOf(c, corrected) == points })
+	if back := s.pointsOf(c, "power") - points; back > 0 {
+		s.t.Errorf("%d deleted points are back", back)
 	}
 }
 

@@ -39,8 +39,8 @@ func (s *site) restartWithTLS(node int) (pid int, _ *tls.Config) {
 	return cmd.Process.Pid, model.Client().Transport.(*http.Transport).TLSClientConfig
 }
 
-// A proxy closes its connections only after the delete. With TLS that sends more bytes, which hide when the posts came.
-func TestAnOverdueWriteUndoesNoDeleteThoughTLSClosesLater(t *testing.T) {
+// TLS closes with bytes, which tell when a post had come at the latest. Half of the posts come after the delete.
+func TestADeleteKeepsOutJustTheEarlierPostsOverTLS(t *testing.T) {
 	const paused, devices = 1, 20
 	s := newSite(t, 3)
 	pid, trust := s.restartWithTLS(paused)
@@ -59,25 +59,22 @@ func TestAnOverdueWriteUndoesNoDeleteThoughTLSClosesLater(t *testing.T) {
 	}
 	s.check(syscall.Kill(pid, syscall.SIGSTOP))
 	must(syscall.Wait4(pid, nil, syscall.WUNTRACED, nil))
-	for i := range conns {
-		post(i, "power")
+	postAndClose := func(from, to int) {
+		for i := from; i < to; i++ {
+			post(i, "power")
+			s.check(conns[i].CloseWrite())
+			s.check(conns[i].NetConn().(*net.TCPConn).CloseWrite())
+		}
 	}
+	postAndClose(0, devices/2)
 	time.Sleep(5 * time.Second) // Telegraf's timeout
 	others := must(client.New(client.Config{URLs: slices.Delete(slices.Clone(s.URLs()), paused, paused+1)}))
-	all := client.Deletion{Selectors: []string{"power"}}
-	must(others.Delete(t.Context(), all))
-	time.Sleep(100 * time.Millisecond) // more than the error in a time of arrival
-	for _, conn := range conns {
-		s.check(conn.CloseWrite())
-		s.check(conn.NetConn().(*net.TCPConn).CloseWrite())
-	}
+	must(others.Delete(t.Context(), client.Deletion{Selectors: []string{"power"}}))
+	postAndClose(devices/2, devices)
 	s.check(syscall.Kill(pid, syscall.SIGCONT))
 	for _, conn := range conns {
 		s.wantText(string(must(io.ReadAll(conn))), "HTTP/1.1 ")
 		_ = conn.Close()
 	}
-	all.DryRun = true
-	if back := must(others.Delete(t.Context(), all)); back.Points > 0 {
-		t.Errorf("%d deleted points are back", back.Points)
-	}
+	s.wantOnlyPowerOf(others, `power{turbine=~"T1."}`, devices/2)
 }

@@ -14,6 +14,7 @@ import (
 type Standing struct {
 	Left      bool          // one may have given up, so the part must undo no delete that began after it arrived
 	Age       time.Duration // of that one's request
+	Repeats   bool          // it may be stored already, and may yet be acknowledged, so no doubt about a delete lets it pass
 	Withdrawn bool          // the part must not be stored
 }
 
@@ -62,5 +63,5 @@ func (a *awaited) serve(ctx context.Context, id *state.WriteID) (*home.Awaited, 
 	if s.Withdrawn {
 		return nil, errWithdrawn
 	}
-	return &home.Awaited{Left: s.Left, AgeNanos: int64(s.Age)}, nil
+	return &home.Awaited{Left: s.Left, AgeNanos: int64(s.Age), StoreInDoubt: !s.Repeats}, nil
 }

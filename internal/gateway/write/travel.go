@@ -244,8 +244,8 @@ func mayBeStored(err error) error {
 
 // sendApart sends the shares of joined parts that have failed, each as a part of its own, since one post may be the cause.
 //
-// Unless its leader has said otherwise, the joined part may have been stored all the same. A share then undoes no delete that
-// began after its post came, and fails if it meets replays, which may be its own points.
+// Unless its leader has said otherwise, the joined part may have been stored all the same. A share then passes no delete that
+// may name it and have begun after its post came, and fails if it meets replays, which may be its own points.
 func (j *journey) sendApart(ctx context.Context, ld *load, shares []share) {
 	rt, b := j.line.rt, new(batch.Builder)
 	// rebuild leaves a share's post in b.
@@ -261,7 +261,8 @@ func (j *journey) sendApart(ctx context.Context, ld *load, shares []share) {
 	}
 	trip.Standing = func(part int) Standing {
 		p, now := ld.posts[shares[part].post], rt.Now()
-		return Standing{Left: !shares[part].unstored || p.mayHaveGivenUp(now), Age: now - p.Arrived, Withdrawn: p.withdrawn()}
+		repeats := !shares[part].unstored && !p.kept // nobody hears of a kept post's end
+		return Standing{Left: repeats || p.mayHaveGivenUp(now), Age: now - p.Arrived, Repeats: repeats, Withdrawn: p.withdrawn()}
 	}
 	trip.Landed = func(landings []Landing) {
 		var ended []failure

@@ -51,7 +51,6 @@ type direct struct {
 	wholeSize int           // of the request that is coming, once its head has
 	since     time.Duration // when the request began to come, or else the last was answered
 	arrived   time.Duration // when its first bytes reached this machine; an age would miss a later pause
-	doubt     time.Duration // by which the request that is being served may have come sooner
 	rested    time.Duration
 
 	serving []byte    // the buffer of the request that awaits its answer
@@ -175,13 +174,13 @@ func (d *direct) read() error {
 		d.data = larger
 	}
 	if begins && d.parked != nil { // before a long read, which may let in more and so hide how long the request has waited
-		d.arrived = sched.When(clock, func() time.Duration { return d.base.age(d.parked.fd) })
+		d.arrived = d.latestBytes()
 	}
 	n, err := d.conn.Read(d.data[len(d.data):cap(d.data)])
 	d.data = d.data[:len(d.data)+n]
 	if d.skipStrays(); begins && len(d.data) > 0 {
 		if d.parked == nil {
-			d.arrived = sched.When(clock, d.Age)
+			d.arrived = d.latestBytes()
 		}
 		now := clock()
 		if d.rested = 0; d.lastSize > 0 {
@@ -193,6 +192,14 @@ func (d *direct) read() error {
 		return nil // any error comes again
 	}
 	return err
+}
+
+// latestBytes returns when those reached this machine. It needs d.mu just if the connection is parked.
+func (d *direct) latestBytes() time.Duration {
+	if d.parked == nil {
+		return sched.When(clock, d.Age)
+	}
+	return sched.When(clock, func() time.Duration { return sinceLastData(d.parked.fd) })
 }
 
 // charge sets the bytes that the connection holds for a request that has not wholly come, and reports whether all fit.
@@ -247,7 +254,6 @@ func (d *direct) offer(serve Service) stage {
 	d.skipped = 0
 	d.skipStrays()
 	d.charge(len(d.data))
-	d.doubt = d.arrived - d.earliest()
 	if !serve(Exchange{Peer: d, Body: all[header:size], Rested: d.rested}) {
 		d.serving, d.data = nil, all
 		return unusual
@@ -320,9 +326,9 @@ func (d *direct) send(to net.Conn, answer []byte) bool {
 func (d *direct) rest() {
 	now := clock()
 	if len(d.data) > 0 { // the next request has been here since before the last was served
-		d.rested = 0
+		d.rested, d.arrived = 0, d.latestBytes() // it may have come long after the last
 	}
-	if d.since, d.doubt = now, 0; cap(d.out) > buffers.Smallest {
+	if d.since = now; cap(d.out) > buffers.Smallest {
 		d.out = nil
 	}
 	d.base.place.Wait()
@@ -334,11 +340,11 @@ func (d *direct) HasLeft() (left bool) {
 }
 
 // Waited implements Peer.
-func (d *direct) Waited() time.Duration { return clock() - d.arrived + d.doubt }
+func (d *direct) Waited() time.Duration { return clock() - d.arrived }
 
 // Age implements Peer.
 func (d *direct) Age() (age time.Duration) {
-	d.control(func(fd int) { age = d.base.age(fd) })
+	d.control(func(fd int) { age = sinceLastData(fd) })
 	return age
 }
 
@@ -356,7 +362,7 @@ func (d *direct) handOver() {
 	_ = d.conn.SetDeadline(time.Time{})
 	c, h := d.base, &handed{Conn: d.conn, base: d.base, read: bytes.Clone(d.data)}
 	c.express = false
-	c.arrived.Store(int64(d.arrived - d.doubt))
+	c.arrived.Store(int64(d.arrived))
 	c.header.Store(int64(len(h.read) + c.records.partial))
 	c.charged.Store(len(h.read) > freeHeaderBytes)
 	if c.begun.Swap(false) {

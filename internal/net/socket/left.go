@@ -26,15 +26,11 @@ func hasLeft(fd int) bool {
 }
 
 // Age returns how long ago the latest bytes of a request that came through Limit reached this machine. That counts the
-// time in which the process was paused. If they came in a pause, it counts from the start of that.
-// Otherwise it may be up to 20 ms too much, and is zero if the system does not tell.
+// time in which the process was paused. It may be up to 20 ms too much, and is zero if the system does not tell.
 func Age(request context.Context) (age time.Duration) {
 	if tcp := connOf(request); tcp != nil {
 		c := request.Value(connKey{}).(*counted)
-		_ = tcp.raw.Control(func(fd uintptr) { age = c.age(int(fd)) })     // fails only on a closed connection
-		if from, found := c.listener.pauses.around(clock() - age); found { // net/http does not show whether another request follows
-			age = clock() - from
-		}
+		_ = tcp.raw.Control(func(fd uintptr) { age = sinceLastData(int(fd)) }) // fails only on a closed connection
 		if arrived := c.arrived.Load(); arrived != 0 {
 			age = max(age, clock()-time.Duration(arrived))
 		}
@@ -46,7 +42,7 @@ func Age(request context.Context) (age time.Duration) {
 func Silence(request context.Context) (silence time.Duration, known bool) {
 	c, known := request.Value(connKey{}).(*counted)
 	if known {
-		c.ask(func(fd int) bool { silence = c.age(fd); return true })
+		c.ask(func(fd int) bool { silence = sinceLastData(fd); return true })
 		silence = max(silence, clock()-time.Duration(c.heard.Load()))
 	}
 	return silence, known

@@ -40,7 +40,6 @@ type limited struct {
 	closed   chan struct{}
 	close    sync.Once
 	front    *front // nil without an Express
-	pauses   pauses // watched only with an Express
 }
 
 // headerStep is how many bytes of a request that has not begun count as progress. A trickle of fewer keeps no place.
@@ -88,7 +87,6 @@ func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
 		u.finish()
 	})
 	if limits.Express != nil {
-		go limit.pauses.watch(limit.closed)
 		limit.front = &front{
 			limited: limit, Limits: limits, firstTimeout: web.ReadHeaderTimeout, idleTimeout: web.IdleTimeout,
 			handed: make(chan accepted), handshakes: make(chan struct{}, max(1, limits.Cores)), conns: map[*direct]struct{}{},
@@ -116,7 +114,7 @@ func (l *limited) Accept() (net.Conn, error) {
 
 // count waits for a connection's place.
 func (l *limited) count(conn net.Conn, evict io.Closer) (*counted, error) {
-	c := &counted{Conn: Wrap(conn), listener: l, remote: conn.RemoteAddr(), accepted: clock()}
+	c := &counted{Conn: Wrap(conn), listener: l, remote: conn.RemoteAddr()}
 	if c.place = l.places.Take(evict, l.closed); c.place == nil {
 		_ = conn.Close()
 		return nil, net.ErrClosed
@@ -147,7 +145,6 @@ type counted struct {
 	handshake   handshake
 	intake      intake
 	remote      net.Addr
-	accepted    time.Duration
 	express     bool         // net/http does not have it
 	posting     atomic.Bool  // see ExpectNoReader
 	hasPosted   atomic.Bool  // it has been posting

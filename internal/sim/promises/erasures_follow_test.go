@@ -339,6 +339,7 @@ func postAcrossRestart(t *testing.T) (outcome error) {
 	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 3, release: cluster.OldestVersion} }, func(r *rig) {
 		r.upgradeAllUnderHold()
 		gateway := r.Machines[0]
+		r.boot = "first"
 		r.eraseFields(gateway)
 		r.writeFor(2 * r.homeTuning.FloorDelay)
 		r.restartCold(r.Machines...)

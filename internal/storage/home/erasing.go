@@ -19,8 +19,8 @@ import (
 type erasing struct {
 	replica *replica
 	extent  state.Extent
-	moment  state.Moment
-	began   time.Duration // not before that moment
+	moments []state.Moment // of its timekeepers, the leader first
+	began   time.Duration  // not before the leader's moment
 	term    uint64
 
 	answerAt time.Duration // the earliest
@@ -34,11 +34,14 @@ func (r *replica) beginErasing(ctx context.Context, extent state.Extent) (*erasi
 	if err := r.shareBars(ctx); err != nil {
 		return e, err
 	}
-	e.moment, e.began, e.term = r.svc.moment(), r.svc.Runtime.Now(), r.svc.Host.Status(r.group).Term
+	e.moments, e.began, e.term = []state.Moment{r.svc.moment()}, r.svc.Runtime.Now(), r.svc.Host.Status(r.group).Term
 	r.overtaken.mu.Lock()
 	r.overtaken.by = append(r.overtaken.by, e)
 	r.overtaken.mu.Unlock()
+	timekeepers := r.callTimekeepers(ctx)
 	_, err := e.propose(ctx, &state.Bar{}, state.Statement(nil), 0)
+	e.moments = append(e.moments, timekeepers()...)
+	e.answerAt = r.svc.Runtime.Now() + shortestDelete
 	return e, err
 }
 
@@ -49,7 +52,11 @@ func (e *erasing) log(ctx context.Context, entry state.Entry, barred *[]state.Ba
 		return nil, err
 	}
 	age := e.replica.svc.Runtime.Now() - e.began
-	*barred = []state.Barred{{Extent: e.extent, Onsets: []state.Onset{{Moment: e.moment, AgeNanos: int64(age), From: from, Until: until}}}}
+	onsets := make([]state.Onset, len(e.moments))
+	for i, moment := range e.moments {
+		onsets[i] = state.Onset{Moment: moment, AgeNanos: int64(age), From: from, Until: until}
+	}
+	*barred = []state.Barred{{Extent: e.extent, Onsets: onsets}}
 	return e.propose(ctx, entry, nil, age)
 }
 
@@ -85,7 +92,7 @@ func (e *erasing) settle() {
 			break
 		}
 		if _, err := e.propose(ctx, state.ReceiptSearch(state.WriteID{}), nil, 0); err != nil {
-			_ = sched.Sleep(ctx, r.svc.Runtime, witnessTime)
+			_ = sched.Sleep(ctx, r.svc.Runtime, timekeeperWait)
 		}
 	}
 	r.overtaken.mu.Lock()

@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply runsReply copiesReply agesRequest agesReply barsRequest barsReply
+//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply runsReply copiesReply agesRequest agesReply
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
 
@@ -27,15 +27,14 @@ var AwaitedMethod = rpc.NewMethod[state.WriteID, Awaited]("write.Awaited")
 type Awaited struct {
 	Left     bool  // it has closed its connection, to give up or because it wants no answer
 	AgeNanos int64 // if so, since its request arrived
+	// StoreInDoubt lets the part pass an erasure that is not known to follow and name it. That may store it a second time.
+	StoreInDoubt bool
 }
 
 var clockMethod = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
 
-// agesMethod asks any node how old some erasures are. Releases before 0.6.1 do not answer it.
+// agesMethod asks a node for its clock, and how long ago that showed some moments.
 var agesMethod = rpc.NewMethod[agesRequest, agesReply]("home.Ages")
-
-// barsMethod asks a replica for its record of bars, likewise.
-var barsMethod = rpc.NewMethod[barsRequest, barsReply]("home.Bars")
 
 var (
 	runsMethod   = rpc.NewMethod[cluster.FileRef, runsReply]("home.Runs")
@@ -76,15 +75,11 @@ type runsReply struct{ Runs []manifest.RunInfo }
 type copiesReply struct{ Files []cluster.FileRef }
 
 type agesRequest struct {
-	Group   cluster.GroupID
+	Group   cluster.GroupID // is noGroup, or release 0.6.1 adds the ages that its replica of the group can vouch for
 	Moments []state.Moment
 }
 
-type agesReply struct{ Ages []state.Dating }
-
-type barsRequest struct{ Group cluster.GroupID }
-
-type barsReply struct {
-	Applied uint64 // the record has all up to this index
-	Barred  []state.Barred
+type agesReply struct {
+	Ages []state.Dating // of the moments of the node's present clock
+	Now  state.Moment   // zero from release 0.6.1
 }

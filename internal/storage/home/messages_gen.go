@@ -12,10 +12,11 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z Awaited) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Left)
 	o = msgp.AppendInt64(o, z.AgeNanos)
+	o = msgp.AppendBool(o, z.StoreInDoubt)
 	return
 }
 
@@ -44,6 +45,14 @@ func (z *Awaited) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StoreInDoubt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StoreInDoubt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -58,7 +67,7 @@ func (z *Awaited) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Awaited) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -310,8 +319,8 @@ func (z *WriteReceipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *agesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ages)))
 	for za0001 := range z.Ages {
 		o, err = z.Ages[za0001].MarshalMsg(o)
@@ -319,6 +328,11 @@ func (z *agesReply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Ages", za0001)
 			return
 		}
+	}
+	o, err = z.Now.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Now")
+		return
 	}
 	return
 }
@@ -353,6 +367,14 @@ func (z *agesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Now.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Now")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -371,6 +393,7 @@ func (z *agesReply) Msgsize() (s int) {
 	for za0001 := range z.Ages {
 		s += z.Ages[za0001].Msgsize()
 	}
+	s += z.Now.Msgsize()
 	return
 }
 
@@ -451,130 +474,6 @@ func (z *agesRequest) Msgsize() (s int) {
 	for za0001 := range z.Moments {
 		s += z.Moments[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *barsReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Applied)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Barred)))
-	for za0001 := range z.Barred {
-		o, err = z.Barred[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Barred", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *barsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Barred")
-			return
-		}
-		if cap(z.Barred) >= int(zb0002) {
-			z.Barred = (z.Barred)[:zb0002]
-		} else {
-			z.Barred = make([]state.Barred, zb0002)
-		}
-		for za0001 := range z.Barred {
-			bts, err = z.Barred[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Barred", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *barsReply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Barred {
-		s += z.Barred[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z barsRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendUint32(o, uint32(z.Group))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *barsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		{
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Group")
-				return
-			}
-			z.Group = cluster.GroupID(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z barsRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size
 	return
 }
 

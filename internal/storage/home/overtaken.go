@@ -16,8 +16,8 @@ import (
 // waits. If so, the write is not over and may come after the delete. Later deletes then wait for it, or it could starve.
 //
 // If the part's sender has left, it may have given up before the delete began, or may be a device that never waits. Such
-// a part is refused only if it had arrived by then, and the delete names one of its points. That is for good once the
-// delete has reached the point's device.
+// a part is refused for good only if a delete is known to have begun after it arrived, to name one of its points, and to
+// have reached that point's device. In doubt it is stored.
 
 const (
 	// reconfirmTime is how long a gateway has to answer.
@@ -25,8 +25,8 @@ const (
 	// shortestDelete is more than the error in a part's time of arrival, so one that follows a delete's answer never seems to
 	// precede the delete. That error is the kernel's 20 ms, and the trip of a question that is answered within promptAnswer.
 	shortestDelete, promptAnswer = 30 * time.Millisecond, 10 * time.Millisecond
-	// ageQuestions is how often a leader asks for a prompt answer, before it refuses a part.
-	ageQuestions = 3
+	// ageQuestions is how often a leader asks while the answers leave a doubt. It stops sooner once doubtTime has passed.
+	ageQuestions, doubtTime = 8, reconfirmTime / 3
 )
 
 // SenderHasLeft ends the refusal of a part that a delete keeps out. Leaders of every release use these words.
@@ -37,6 +37,12 @@ const StillErasing = "that is still under way, and the write's sender has gone"
 
 // NoneStored is in the refusal of an overtaken part if no copy of it has been stored.
 const NoneStored = ", which has stored none of it"
+
+var (
+	errSenderHasLeft = errors.New(SenderHasLeft)
+	errStillErasing  = errors.New(StillErasing)
+	errInDoubt       = errors.New("it may name the write's points")
+)
 
 // overtaken are a leader's parts that a delete has overtaken.
 type overtaken struct {
@@ -98,43 +104,64 @@ func (p *passage) reconfirm(ctx context.Context) (uint64, error) {
 
 // ask fails unless the part may come after the deletes that have begun.
 func (p *passage) ask(ctx context.Context) error {
-	r, why := p.replica, ""
-	for range ageQuestions {
-		began := r.svc.Runtime.Now()
+	r, rt := p.replica, p.replica.svc.Runtime
+	arrival, known, giveUp := anyTime, onsets{}, rt.Now()+doubtTime
+	for question := 1; ; question++ {
+		asked := rt.Now()
 		sender, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), p.header.Gateway, &p.header.ID)
-		if err != nil {
+		if err != nil || !sender.Left {
 			return err
 		}
-		if !sender.Left {
-			return nil
-		}
-		took, arrived := r.svc.Runtime.Now()-began, began-time.Duration(sender.AgeNanos)
+		arrival = arrival.narrowedBy(dated(asked, rt.Now(), sender.AgeNanos))
 		calls, err := r.underWay()
 		if err != nil {
 			return err
 		}
-		later := p.erasuresSince(arrived)
-		if len(later) > 0 {
-			r.askBars(ctx)
-			r.askAges(ctx, p.erasuresSince(arrived))
-			later = p.erasuresSince(arrived)
-		}
+		moments := p.erasuresSince(arrival.earliest)
+		r.date(ctx, known, moments)
+		found := known.judge(moments, arrival)
 		switch {
-		case len(later) > 0:
-			why = SenderHasLeft
-		case slices.ContainsFunc(calls, func(e *erasing) bool { return e.began >= arrived && e.extent.Touches(p.part) }):
-			why = StillErasing
-		default:
+		case found == erasedLater:
+			return errSenderHasLeft
+		case slices.ContainsFunc(calls, func(e *erasing) bool { return e.began >= arrival.earliest && e.extent.Touches(p.part) }):
+			return errStillErasing
+		case found == erasedEarlier:
+			return nil
+		case found == orderUnclear && question < ageQuestions && rt.Now() < giveUp:
+			continue
+		case sender.StoreInDoubt:
 			return nil
 		}
-		if took <= promptAnswer {
-			break
-		}
+		return errInDoubt
 	}
-	return cmp.Or(ctx.Err(), errors.New(why))
 }
 
-// erasuresSince returns those that have erased the time of a point of the part, and may have begun at a time or later.
+// verdict is how the erasures that may name a part lie to its arrival. A greater one outranks a lesser.
+type verdict int
+
+const (
+	erasedEarlier verdict = iota // all of them
+	orderLost                    // the record has lost the names or the clock of one
+	orderUnclear                 // the answers were too slow to tell, or a timekeeper gave none
+	erasedLater                  // one names it, and had not been answered when it arrived
+)
+
+func (known onsets) judge(moments []state.Moment, arrival interval) (o verdict) {
+	for _, moment := range moments {
+		switch onset := known[moment]; {
+		case moment.Node == 0:
+			o = max(o, orderLost)
+		case onset.latest < arrival.earliest:
+		case onset.earliest > arrival.latest-promptAnswer:
+			return erasedLater
+		default:
+			o = orderUnclear
+		}
+	}
+	return o
+}
+
+// erasuresSince returns those that may have erased the time of a point of the part, and may have begun at a time or later.
 func (p *passage) erasuresSince(at time.Duration) (moments []state.Moment) {
 	for _, b := range p.replica.state.BarredSince(p.awaited, at) {
 		moments = append(moments, b.Reaching(p.part)...)

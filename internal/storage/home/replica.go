@@ -33,8 +33,6 @@ type replica struct {
 	shelver   shelver
 	vetter    chore
 	ager      chore
-	barNoter  barNoter
-	barSeeker barSeeker
 	copier    copier
 	queue     roomQueue
 	scatter   scatter
@@ -65,8 +63,6 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 // patrol starts the chores that are due. It does not block.
 func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
-	r.start(ctx, &r.barNoter.chore, "note the time of an erasure", r.barNoteDue, r.noteBar)
-	r.start(ctx, &r.barSeeker.chore, "ask for the record of erasures", r.barsDue, r.seekBars)
 	r.dropOrphanedSteps(ctx)
 	if _, err := r.svc.leader(r.group); err != nil { // the entries of one that is behind the cut would hide that
 		r.scatter.forget()

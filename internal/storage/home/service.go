@@ -166,7 +166,6 @@ func New(cfg Config) *Service {
 	repair.WeighMethod.Handle(cfg.Net, s.serveWeights)
 	s.initTransfers()
 	agesMethod.Handle(cfg.Net, s.serveAges)
-	barsMethod.Handle(cfg.Net, s.serveBars)
 	clockMethod.Handle(cfg.Net, s.serveClock)
 	runsMethod.Handle(cfg.Net, s.serveRuns)
 	copiesMethod.Handle(cfg.Net, s.serveCopies)
@@ -198,10 +197,7 @@ func (s *Service) AddReplica(group cluster.GroupID) consensus.StateMachine {
 	defer s.mu.Unlock()
 	s.replicas[group] = r
 	s.announceShare()
-	if s.Uptimes.FS == nil {
-		return r.state
-	}
-	return &barKeeper{State: r.state, files: s.Uptimes, path: s.Uptimes.path(group) + ".record"}
+	return r.state
 }
 
 // RemoveReplica forgets a local replica.

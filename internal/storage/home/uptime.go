@@ -13,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// Uptimes carries the time of a sole voter's expiry, and the ages of erasures, from one process to the next, while the machine stays up.
+// Uptimes carries the time of a sole voter's expiry from one process to the next, while the machine stays up.
 // The zero value carries nothing.
 type Uptimes struct {
 	// Read names the machine's present boot, and says how long that has lasted. The name is empty if it cannot tell.

@@ -103,34 +103,15 @@ func (e *ShareBars) apply(s *State, _ []byte) *Result {
 	if s.SharesBars || s.LastBar > e.Checked {
 		return &Result{Stale: true}
 	}
-	now := s.reachedAt
-	known := s.bars.ages(now, func(*Onset) bool { return true })
 	s.SharesBars, s.bars = true, nil
-	s.bars.add(e.Barred, now)
-	s.bars.date(known, now, false)
+	s.bars.add(e.Barred, s.reachedAt)
 	return &Result{}
 }
 
 func (e *AgeBars) apply(s *State, _ []byte) *Result {
-	s.bars.date(e.Ages, s.reachedAt, true)
+	s.bars.date(e.Ages, s.reachedAt)
 	s.bars.trim()
 	return &Result{}
-}
-
-// Ages returns what this replica knows of some erasures. One that the floor has passed is at least floorDelay old,
-// which is all that the checkpoints of earlier releases tell.
-func (s *State) Ages(moments []Moment, floorDelay time.Duration) []Dating {
-	now := s.now()
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	asked := func(o *Onset) bool { return slices.Contains(moments, o.Moment) }
-	ages := s.bars.ages(now, asked)
-	for o := range s.bars.onsets {
-		if asked(o) && s.Floor >= o.Index && s.Floor > s.LastSplit { // a child's first floor has not waited
-			ages = append(ages, Dating{o.Moment, int64(floorDelay)})
-		}
-	}
-	return ages
 }
 
 // AgesToLog returns those that have doubled since they were last logged.
@@ -144,14 +125,6 @@ func (s *State) AgesToLog() []Dating {
 	})
 }
 
-// LearnAges tells this replica alone.
-func (s *State) LearnAges(ages []Dating) {
-	now := s.now()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.bars.date(ages, now, false)
-}
-
 func (s *State) storedBars() []Barred {
 	if !s.SharesBars {
 		return nil
@@ -161,8 +134,8 @@ func (s *State) storedBars() []Barred {
 
 // restoreBars follows the counters.
 func (s *State) restoreBars(stored []Barred) {
-	if s.barsLostAt = 0; !s.SharesBars && s.LastBar != 0 {
-		stored, s.barsLostAt = s.untimed(everything), s.Applied
+	if !s.SharesBars && s.LastBar != 0 {
+		stored = s.untimed(everything)
 	}
 	s.bars = stored
 	s.bars.meet(s.reachedAt)

@@ -35,7 +35,7 @@ type keyedSpan struct {
 	First, Last int64
 }
 
-// Onset is the start of an erasure.
+// Onset is the start of an erasure by one clock. An erasure has one for each node that keeps its time.
 type Onset struct {
 	Moment   Moment
 	Index    uint64 // of the last entry that told this group of it

@@ -20,9 +20,9 @@ const (
 )
 
 // barRecord is every erasure that may have named a point of the group's devices, in this group or in an earlier one.
-// It forgets none: when it is full, the oldest merge into its one vague extent.
+// When it is full, the oldest merge into its one vague extent, which tells only that a point may have been named.
 //
-// It trusts no wall clock. An erasure has an age that it has surely reached, so any word of a greater one may be taken.
+// It trusts no wall clock. The age that it has for an erasure is one that this has surely reached.
 type barRecord []Barred
 
 // SameClock reports whether two moments can be compared.
@@ -96,10 +96,14 @@ func (b *Barred) covering(o Onset) int {
 	return slices.IndexFunc(b.Onsets, func(known Onset) bool { return known.covers(o) })
 }
 
-// Reaching returns the moments of the erasures that name a point of a part, and have reached its device.
+// Reaching returns the moments of the erasures that name a point of a part, and have reached its device. It has the
+// zero Moment, which no clock can date, if the record no longer tells whether they do.
 func (b *Barred) Reaching(part []byte) (moments []Moment) {
 	if !b.Extent.Touches(part) { // which spares most parts a pass for each onset
 		return nil
+	}
+	if !b.Extent.exact() {
+		return []Moment{{}}
 	}
 	for _, o := range b.Onsets {
 		if b.Extent.touchesAmong(part, &o) {
@@ -222,15 +226,13 @@ func (r barRecord) ages(now time.Duration, wanted func(*Onset) bool) (ages []Dat
 	return ages
 }
 
-func (r barRecord) date(ages []Dating, now time.Duration, logged bool) {
+func (r barRecord) date(ages []Dating, now time.Duration) {
 	byMoment := make(map[Moment]int64, len(ages))
 	for _, d := range ages {
 		byMoment[d.Moment] = max(byMoment[d.Moment], d.AgeNanos)
 	}
 	for o := range r.onsets {
 		age := byMoment[o.Moment]
-		if o.by = min(o.by, now-time.Duration(age)); logged {
-			o.AgeNanos = max(o.AgeNanos, age)
-		}
+		o.by, o.AgeNanos = min(o.by, now-time.Duration(age)), max(o.AgeNanos, age)
 	}
 }

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -46,8 +44,21 @@ func (r replayed) restart() {
 	r.want("the checkpoint is read", r.Restore(index, data) == nil)
 }
 
-func keepsOut(s *State, part []byte, arrived time.Duration) bool {
+// mayName reports whether the record leaves it open that an erasure since some time names a point of a part.
+func mayName(s *State, part []byte, arrived time.Duration) bool {
 	return slices.ContainsFunc(s.BarredSince(1, arrived), func(b Barred) bool { return b.Reaching(part) != nil })
+}
+
+// knownToName returns the erasures that surely name one, and that a timekeeper can date.
+func knownToName(s *State, part []byte, arrived time.Duration) (moments []Moment) {
+	for _, b := range s.BarredSince(1, arrived) {
+		moments = append(moments, b.Reaching(part)...)
+	}
+	return slices.DeleteFunc(moments, func(m Moment) bool { return m.Node == 0 })
+}
+
+func keepsOut(s *State, part []byte, arrived time.Duration) bool {
+	return len(knownToName(s, part, arrived)) > 0
 }
 
 func TestAnExtentHasJustItsSeriesKindsAndTimes(t *testing.T) {
@@ -72,7 +83,7 @@ func TestAnExtentHasJustItsSeriesKindsAndTimes(t *testing.T) {
 	}
 }
 
-// Whatever is merged or aged, each erasure keeps out the posts from before it, and replicas with other clocks agree.
+// Whatever is merged or aged, each erasure may still name the posts from before it, and replicas with other clocks agree.
 func TestAFullRecordForgetsNoErasure(t *testing.T) {
 	rng, clock := rand.New(rand.NewPCG(1, 2)), new(setClock)
 	leader, other := New(0), replayed{New(0), t}
@@ -91,16 +102,16 @@ func TestAFullRecordForgetsNoErasure(t *testing.T) {
 		}
 		began = append(began, clock.at)
 		do(&Bar{}, stating(ReplaceExtent(spans), Moment{1, rng.Uint64N(5), int64(clock.at)}))
-		other.want("the latest is exact", !keepsOut(leader, numberAt("other", i), 0))
+		other.want("the latest is exact", !mayName(leader, numberAt("other", i), 0))
 		if clock.at += time.Second; i >= 40 {
 			clock.at += time.Minute << rng.IntN(18)
 		}
 		do(&AgeBars{leader.AgesToLog()}, nil)
 		for k, at := range began {
-			other.want("an earlier post is kept out", keepsOut(leader, numberAt("v", int64(k)), at))
+			other.want("an earlier post may be named", mayName(leader, numberAt("v", int64(k)), at))
 		}
-		other.want("a later post is not", !keepsOut(leader, numberAt("v", 0), clock.at))
-		other.want("nor is one of another time", !keepsOut(leader, numberAt("v", 1000), 0))
+		other.want("a later post is not", !mayName(leader, numberAt("v", 0), clock.at))
+		other.want("nor is one of another time", !mayName(leader, numberAt("v", 1000), 0))
 		other.want("the record is bounded", len(leader.Snapshot()) <= barBytes+4<<10)
 	}
 }
@@ -112,18 +123,18 @@ func TestBarsOfEarlierReleasesAreInNoCheckpointUntilTheyAreShared(t *testing.T) 
 	restored.do(&Bar{}, former)
 	restored.restart()
 	restored.want("the replicas agree", leader.hash() == restored.hash() && leader.storedBars() == nil)
-	restored.want("an unknown erasure keeps all out", keepsOut(restored.State, numberAt("other", 50), 0))
+	restored.want("an unknown erasure may name all", mayName(restored.State, numberAt("other", 50), 0))
 	restored.want("a record that lacks a bar is not shared", restored.do(&ShareBars{}, nil).Stale)
 	restored.do(&ShareBars{Checked: 1, Barred: leader.BarredSince(0, math.MinInt64)}, nil)
-	restored.want("the shared one is exact", keepsOut(restored.State, numberAt("v", 5), 0) && !keepsOut(restored.State, numberAt("other", 5), 0))
+	restored.want("the shared one is exact", mayName(restored.State, numberAt("v", 5), 0) && !mayName(restored.State, numberAt("other", 5), 0))
 	restored.do(&Bar{}, nil)
-	restored.want("a bar that states nothing keeps all out", keepsOut(restored.State, numberAt("other", 50), 0))
+	restored.want("a bar that states nothing may name all", mayName(restored.State, numberAt("other", 50), 0))
 }
 
 func TestOnlyAReplaceThatTakesEffectKeepsPostsOut(t *testing.T) {
 	r, spans := replayed{New(0), t}, []Replaced{{fieldOf("v"), 0, 9}}
 	replace := func(awaited uint64) *Result {
-		return r.do(&Replace{Spans: spans, Awaited: awaited, ID: WriteID{Low: r.Applied}, Barred: []Barred{{ReplaceExtent(spans), []Onset{{}}}}}, nil)
+		return r.do(&Replace{Spans: spans, Awaited: awaited, ID: WriteID{Low: r.Applied}, Barred: []Barred{{ReplaceExtent(spans), []Onset{{Moment: Moment{Node: 1}}}}}}, nil)
 	}
 	r.do(&ShareBars{}, nil)
 	r.do(&Bar{}, Statement(nil))
@@ -169,63 +180,6 @@ func FuzzStatement(f *testing.F) {
 	})
 }
 
-func TestAReplicaRegainsItsBarsOnlyFromOneThatHasComeAsFar(t *testing.T) {
-	bar := stating(DeleteExtent([]string{"v"}, nil, 0, 9), Moment{Node: 1})
-	other, restored := New(0), replayed{New(0), t}
-	restored.do(&Bar{}, bar)
-	restored.restart()
-	restored.RegainBars(nil, 0)
-	restored.want("a record that lags is not taken", restored.LacksBars() && keepsOut(restored.State, numberAt("v", 5), 0))
-	other.Apply(1, 1, Encode(&Bar{}, bar))
-	restored.want("an override loses none", other.Restore(1<<24, other.Snapshot()) == nil && !other.LacksBars())
-	restored.RegainBars(other.BarredSince(0, math.MinInt64), 1)
-	restored.want("the other is", !restored.LacksBars() && keepsOut(restored.State, numberAt("v", 5), 0) && !keepsOut(restored.State, numberAt("other", 5), 0))
-	restored.Apply(2, 1, Encode(&Bar{}, nil))
-	restored.RegainBars(other.BarredSince(0, math.MinInt64), 1)
-	restored.want("a later bar that states nothing stays", keepsOut(restored.State, numberAt("other", 5), 0))
-}
-
-func TestAChildRegainsTheBarsThatItsParentHadAtTheSplit(t *testing.T) {
-	clock, parent := new(setClock), replayed{New(0), t}
-	parent.Clock = clock
-	apply := func(r replayed, e Entry, rest []byte) { r.Apply(r.Applied+1, 1, Encode(e, rest)) }
-	erase := func(r replayed, name string) {
-		apply(r, &Bar{}, stating(DeleteExtent([]string{name}, nil, 0, 9), Moment{Node: 1, Nanos: int64(clock.at)}))
-	}
-	born := func() replayed {
-		origin := parent.Origin()
-		child := replayed{New(origin.Child), t}
-		child.Clock = clock
-		child.want("it starts without them", child.Restore(origin.Index, origin.State) == nil && child.LacksBars())
-		return child
-	}
-	erase(parent, "forgotten")
-	parent.restart()
-	clock.at = time.Minute
-	apply(parent, &Split{Modulus: 2}, nil)
-	child := born()
-	child.TakeBequest(parent.State)
-	child.want("a guess is as old as the parent's", keepsOut(child.State, numberAt("other", 5), 0) && !keepsOut(child.State, numberAt("other", 5), 1))
-
-	erase(parent, "before")
-	apply(parent, &Split{Modulus: 4}, nil)
-	erase(parent, "after")
-	child = born()
-	child.TakeBequest(parent.State)
-	child.want("the guess stays, until a replica knows better", keepsOut(child.State, numberAt("forgotten", 5), 0) && child.LacksBars())
-	child.want("the rest is exact", keepsOut(child.State, numberAt("before", 5), 1) && !keepsOut(child.State, numberAt("after", 5), 1))
-
-	erase(child, "own")
-	child.restart()
-	child.TakeBequest(parent.State)
-	child.want("they do not stand for the child's own", keepsOut(child.State, numberAt("own", 5), 1))
-
-	child = born()
-	apply(parent, &Split{Modulus: 8, Bare: true}, nil)
-	child.TakeBequest(parent.State)
-	child.want("nor are another child's taken", keepsOut(child.State, numberAt("before", 5), 1))
-}
-
 func TestADeleteThatPassesOverADeviceStandsForNoneThatErasedIt(t *testing.T) {
 	r := replayed{New(0), t}
 	r.do(&ShareBars{}, nil)
@@ -245,9 +199,74 @@ func TestAFullRecordKeepsOutNoPostOfAnotherSeries(t *testing.T) {
 		}
 		r.do(&Bar{}, stating(DeleteExtent(nil, names, 0, 9), Moment{1, 1, int64(i)}))
 	}
-	var broken error
-	if keepsOut(r.State, numberAt("other", 5), 0) {
-		broken = errors.New("a post is kept out")
+	r.want("the record is full", mayName(r.State, numberAt("other", 5), 0))
+	r.want("the post is not kept out", !keepsOut(r.State, numberAt("other", 5), 0))
+}
+
+func TestAnExtentThatCannotBeReadIsKnownToNameNothing(t *testing.T) {
+	r := replayed{New(0), t}
+	r.do(&Bar{}, stating(DeleteExtent([]string{"{"}, nil, 0, 9), Moment{Node: 1}))
+	r.want("it only may name a post", mayName(r.State, numberAt("v", 5), 0) && !keepsOut(r.State, numberAt("v", 5), 0))
+}
+
+// plainErasure is what a model remembers of a delete, for good.
+type plainErasure struct {
+	moment      Moment
+	field       string
+	first, last int64
+	reached     bool // the posts' device
+}
+
+func TestTheRecordNamesAPostOnlyAsAPlainListOfDeletesDoes(t *testing.T) {
+	for seed := range uint64(4) {
+		rng, clock, r := rand.New(rand.NewPCG(seed, 2)), new(setClock), replayed{New(0), t}
+		r.Clock = clock
+		r.Apply(1, 1, Encode(&ShareBars{}, nil))
+		var (
+			plain   []plainErasure
+			weights []int // no less than each takes in the record
+		)
+		for range 60 {
+			first := rng.Int64N(10)
+			e := plainErasure{Moment{1, rng.Uint64N(3), int64(clock.at)}, strconv.Itoa(rng.IntN(4)), first, first + rng.Int64N(4), rng.IntN(4) > 0}
+			names, onset := []series.Series{fieldOf(e.field)}, Onset{Moment: e.moment}
+			for range rng.IntN(3) / 2 * 30_000 {
+				names = append(names, series.Series{Name: strconv.Itoa(rng.Int())})
+			}
+			if !e.reached {
+				onset.Until = fieldOf("").Device
+			}
+			b := Barred{DeleteExtent(nil, names, e.first, e.last), []Onset{onset}}
+			plain, weights = append(plain, e), append(weights, b.bytes()+4*onsetBytes)
+			r.Apply(r.Applied+1, 1, Encode(&Bar{}, Statement([]Barred{b})))
+			if clock.at += time.Second; rng.IntN(10) == 0 {
+				clock.at += time.Minute << rng.IntN(17)
+			}
+			if r.Apply(r.Applied+1, 1, Encode(&AgeBars{r.AgesToLog()}, nil)); rng.IntN(5) == 0 {
+				r.restart()
+			}
+			for range 10 {
+				checkNaming(r, plain, weights, strconv.Itoa(rng.IntN(5)), rng.Int64N(14), clock.at)
+			}
+		}
+		r.want("the record was full", r.bars.find(everything) >= 0)
 	}
-	knownbug.Expect(t, "full_record_drops_unrelated_posts", broken, "a post is kept out")
+}
+
+// checkNaming compares the erasures that the record knows to name a point with those that do.
+func checkNaming(r replayed, plain []plainErasure, weights []int, field string, at int64, now time.Duration) {
+	names := func(e plainErasure) bool { return e.field == field && e.first <= at && at <= e.last && e.reached }
+	known := knownToName(r.State, numberAt(field, at), math.MinInt64)
+	for _, moment := range known {
+		r.want("it knows only of deletes that name the point", slices.ContainsFunc(plain, func(e plainErasure) bool { return e.moment == moment && names(e) }))
+	}
+	since := 0
+	for i, e := range slices.Backward(plain) {
+		since += weights[i]
+		age := now - time.Duration(e.moment.Nanos)
+		if names(e) && age < greatestAge && (since <= oldBarBytes || since <= barBytes && age < recentAge) {
+			standsFor := func(m Moment) bool { return m.SameClock(e.moment) && m.Nanos >= e.moment.Nanos }
+			r.want("within its bounds it knows of each", slices.ContainsFunc(known, standsFor))
+		}
+	}
 }

@@ -50,12 +50,18 @@ func (n *names) within(first, last int64) Extent {
 
 func (e Extent) vague() bool { return len(e.Names) == 0 }
 
+// exact reports whether the extent has no point that its erasures did not name.
+func (e Extent) exact() bool {
+	_, err := e.matcher()
+	return !e.vague() && err == nil
+}
+
 // like reports whether a record keeps two extents as one.
 func (e Extent) like(other Extent) bool {
 	return bytes.Equal(e.Names, other.Names) && (e.vague() || e.First == other.First && e.Last == other.Last)
 }
 
-// Touches reports whether the extent has a point of a part, as a gateway sends it.
+// Touches reports whether the extent has a point of a part, as a gateway sends it. Unless it is exact, that is a maybe.
 func (e Extent) Touches(part []byte) bool { return e.touchesAmong(part, new(Onset)) }
 
 // touchesAmong looks only at the devices that an Onset has reached.

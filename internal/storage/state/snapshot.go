@@ -77,7 +77,6 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 
 // Restore replaces the state with a snapshot that was taken at index. Empty data is the initial state.
 func (s *State) Restore(index uint64, data []byte) error {
-	defer s.RegainBars(s.BarredSince(0, math.MinInt64), s.Stats().Applied) // an override brings back a state that it had
 	s.reachedAt = s.now()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -78,7 +78,6 @@ func (e *Split) apply(s *State, _ []byte) *Result {
 	child := s.group + cluster.GroupID(e.Modulus/2)
 	split := cluster.Split{Parent: s.group, Child: child, Index: s.Applied}
 	s.disown(e, split)
-	s.bequeathBars(split, e.Bare)
 	s.origin = &Origin{Child: child, Term: s.Term, Index: s.Applied, Voters: e.Voters, State: e.child}
 	return &Result{}
 }

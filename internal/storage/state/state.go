@@ -44,8 +44,6 @@ type State struct {
 	sparings     sparings
 	strings      unsealedStrings
 	bars         barRecord
-	barsLostAt   uint64 // if not zero, the index of a checkpoint that lacked them
-	bequest      bequest
 	deletions    deletions
 	deleteIDs    deleteIDs
 	registry     tables
@@ -99,7 +97,7 @@ func (s *State) reset() {
 	s.eras, s.entombed, s.bars, s.deletions = nil, nil, nil, deletions{}
 	s.deleteIDs, s.restoring, s.registry = deleteIDs{}, nil, tables{}
 	s.splits, s.origin, s.retypings, s.sparings = nil, nil, nil, sparings{}
-	s.transfers, s.strings, s.bequest = transfers{}, unsealedStrings{}, bequest{}
+	s.transfers, s.strings = transfers{}, unsealedStrings{}
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
 	s.audited.Forget()
