@@ -127,7 +127,7 @@ func (s *site) wantPoints(got, want points) {
 // export reads everything, and calls meanwhile after the first piece.
 func (s *site) export(c *client.Client, meanwhile func()) points {
 	s.t.Helper()
-	e, err := c.Export(s.t.Context(), client.Scope{Selectors: []string{`{__name__!=""}`}})
+	e, err := c.Export(s.t.Context(), client.Scope{Selectors: []string{`{__name__!=""}`}, Type: client.Number})
 	s.check(err)
 	defer e.Close()
 	for all := (points{}); ; {
