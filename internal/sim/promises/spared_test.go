@@ -42,6 +42,8 @@ type sparing struct {
 	keep    map[string]int // the first slot that each field's rule keeps
 	expired map[string]int // the highest that this has been
 	forever bool           // the field rated holds so
+
+	clocksJump bool
 }
 
 func newSparing(r *rig) *sparing {
@@ -84,6 +86,20 @@ func (s *sparing) setRule(field string, slot int) {
 		}
 	}
 	s.enforce(rules)
+	if s.clocksJump { // one that is behind, beside a silent node, holds the cut-offs back until they next move
+		s.Await(recoveryLimit, func() error { return s.showsNoExpired(field) })
+	}
+}
+
+func (s *sparing) showsNoExpired(field string) error {
+	count := &chart.Deletion{Selectors: []string{field}, Start: math.MinInt64, End: spareSlot(s.expired[field]), DryRun: true}
+	return s.on(s.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+		left, err := n.Leaders.Delete(ctx, count, nil)
+		if err == nil && left.Points > 0 {
+			return fmt.Errorf("%d points of %s have yet to expire", left.Points, field)
+		}
+		return err
+	})
 }
 
 func (s *sparing) holdRatedForever(forever bool) {
@@ -247,6 +263,7 @@ func (s *sparing) emptied() {
 func spareUnderFaults(seed uint64) sim.Result {
 	return simulateShape(seed, spareShape, func(r *rig) {
 		s := newSparing(r)
+		s.clocksJump = true
 		s.begin()
 		r.every(time.Second, s.changeAndCheck)
 		r.Torment(sim.Plan{
