@@ -9,6 +9,17 @@ State: open
 **Cause.** Runs that overlap are merged on one node, so one of each pair must be copied. Here that is 80 MiB, and the budget is 64.
 
 **Tried.** Copying them regardless passed the budget. Copying only the smaller run, and waiting for the move, are in place, and are not enough here.
-A fix must sample such runs where they lie, or move all slices of a window as one. Neither was built.
 
-**Tests.** `TestAChartIsAnsweredThoughItsLongRunsStayApart` and `TestTwoSeriesWhoseRunsShareNoHolderKeepTheirShareOfTheBudget` are expected to fail.
+**Moving a window as one** is built too, and removes one cause. Those slices of a window that leave all their holders are logged in one entry, and none is if a copy fails. Before, an entry ended after 64 files or 256 MiB, and listed whatever had been copied.
+A slice that keeps a holder, or is short of copies, moves as before, so no repair waits. With full disks, the copies that were made stay on their new nodes, and the old nodes free no part of a window until all of it has moved.
+
+It does not end the bug. A slice that is sealed during the move goes straight to the new holders, and lies apart from its window until that has moved, which it may never do. The simulator shows that with one late series in a drain of three nodes.
+
+| Not built | Why |
+|---|---|
+| Listing both sets of holders for the old slices | They cannot gain holders that they cannot be copied to, and that is the move that cannot end |
+| Sealing to the old holders until the window has moved | Those may be full or leaving. Every kind of job would need it, and a job that is open when the move is logged would again lie apart |
+| Sampling overlapping runs where they lie | It is the one fix for any layout, and a new protocol for charts and folds |
+
+**Tests.** `TestTheSlicesOfAWindowMoveAsOne` and `TestNoMovePartsTheSlicesOfAWindow` pass. `TestASliceThatIsSealedDuringAMoveLiesWithItsWindow` is expected to fail.
+So are `TestAChartIsAnsweredThoughItsLongRunsStayApart` and `TestTwoSeriesWhoseRunsShareNoHolderKeepTheirShareOfTheBudget`, whose layout is fixed, so that no way of moving can pass them.

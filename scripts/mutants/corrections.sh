@@ -17,3 +17,5 @@ mutant rename-orphans tools/rename/held.go 'points <= losses[device]' 'points < 
 mutant rename-all-kinds tools/rename/check.go '!c.Fresh || c.Merge' 'true' ./internal/e2e -run WouldChangeAHeldValue
 mutant replace-spares storage/state/replace.go 'if len(e.Spared) > 0' 'if false' ./internal/e2e -run LastExpiredPoint
 mutant spared-due-by api/spared.go 'Clock: in.DueBy' 'Clock: 0' ./internal/e2e -run ListsTheValuesThatAreDue
+mutant window-as-one storage/repair/move.go 'leaving[f.Ref.ID] = true' '' ./internal/sim/promises -run AWindowMoveAsOne
+mutant window-held-back storage/repair/batches.go 'failed[f.Window] = true' '' ./internal/storage/repair -run NoMoveParts

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -17,9 +16,6 @@ import (
 )
 
 const (
-	// One Move entry records at most this many files or bytes, so that little work is lost with a leader.
-	moveFiles = 64
-	moveBytes = 256 << 20
 	// copyWidth is how many of a group's files move at once. Their takers set the pace, and the order among groups.
 	copyWidth = 8
 	// copyTimeout allows for a queue of all other groups' files at the receiving node.
@@ -71,7 +67,8 @@ func (m *Mover) Move(ctx context.Context) error {
 		lastErr error
 		unmoved []state.FileInfo
 	)
-	for batch := range inBatches(misplaced) {
+	together := p.leavingAllHolders(misplaced)
+	for batch := range inBatches(misplaced, together) {
 		holders := make([][]cluster.NodeID, len(batch))
 		err := sched.Each(m.Runtime, len(batch), copyWidth, func(i int) (err error) {
 			holders[i], err = p.move(ctx, batch[i])
@@ -81,6 +78,7 @@ func (m *Mover) Move(ctx context.Context) error {
 			return nil // the next patrol starts again; the copies made so far are not wasted
 		}
 		lastErr = cmp.Or(err, lastErr)
+		holdBack(batch, holders, together)
 		var entry state.Move
 		for i, f := range batch {
 			if moved := *f.Ref; holders[i] != nil {
@@ -102,24 +100,6 @@ func (m *Mover) Move(ctx context.Context) error {
 	return errors.Join(lastErr, m.handOverLost(ctx, l, unmoved))
 }
 
-// inBatches cuts files into those of one Move entry each.
-func inBatches(files []state.FileInfo) iter.Seq[[]state.FileInfo] {
-	return func(yield func([]state.FileInfo) bool) {
-		for len(files) > 0 {
-			n := 0
-			for bytes := int64(0); n < min(len(files), moveFiles) && bytes < moveBytes; n++ {
-				if !files[n].Ref.Offloaded() {
-					bytes += files[n].Ref.Size
-				}
-			}
-			if !yield(files[:n]) {
-				return
-			}
-			files = files[n:]
-		}
-	}
-}
-
 // pass is one run through the misplaced files, under one topology.
 type pass struct {
 	*Mover
@@ -131,6 +111,20 @@ type pass struct {
 }
 
 func (p *pass) outdated() bool { return p.Layout().Topology != p.layout.Topology || !p.Leading() }
+
+// leavingAllHolders returns the slices that are to keep none of their holders. One that is short of copies cannot wait for others.
+func (p *pass) leavingAllHolders(files []state.FileInfo) map[cluster.FileID]bool {
+	leaving := map[cluster.FileID]bool{}
+	for _, f := range files {
+		wanted := p.layout.Wanted(f.Ref, f.Window, p.lacking[f.Ref.ID])
+		keepsOne := slices.ContainsFunc(wanted, func(n cluster.NodeID) bool { return slices.Contains(f.Ref.Holders, n) })
+		isShort := copiesOf(p.layout, f.Ref, p.lacking) < len(wanted)
+		if !keepsOne && !isShort && !f.Ref.Offloaded() && f.Ref.ID.Kind() == cluster.SliceFile {
+			leaving[f.Ref.ID] = true
+		}
+	}
+	return leaving
+}
 
 // move copies a file, and returns its new holders, or nil if it has gained nothing.
 func (p *pass) move(ctx context.Context, f state.FileInfo) ([]cluster.NodeID, error) {
