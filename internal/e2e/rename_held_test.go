@@ -80,7 +80,7 @@ func TestARenameChangesNoHeldValue(t *testing.T) {
 func TestARenameThatWouldChangeAHeldValueIsRefused(t *testing.T) {
 	t.Parallel()
 	s, now := newSite(t, 1), time.Now()
-	ago := func(hours time.Duration) int64 { return now.Add(-hours * time.Hour).UnixNano() }
+	ago := func(hours int) int64 { return now.Add(-time.Duration(hours) * time.Hour).UnixNano() }
 	s.write(fmt.Sprintf(`m,turbine=T1 running=1,pitch=3 %[1]d
 m,turbine=T1 power=1,wind=1,speed=1 %[2]d
 m,turbine=T1 noisy="Bad",early=5 %[3]d

@@ -10,7 +10,7 @@ import (
 func TestAReplacementKeepsTheValueOfItsLastExpiredPoint(t *testing.T) {
 	t.Parallel()
 	s, now := newSite(t, 3), time.Now()
-	ago := func(hours time.Duration) time.Time { return now.Add(-hours * time.Hour) }
+	ago := func(hours int) time.Time { return now.Add(-time.Duration(hours) * time.Hour) }
 	lines := func(rated int) string {
 		return fmt.Sprintf(`m rated=1,mode="stopped for service" %d
 m rated=%d,mode="running at full power",pitch=3 %d
