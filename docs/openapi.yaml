@@ -768,6 +768,9 @@ components:
     Length:
       description: A positive duration such as 10m, or nanoseconds.
       oneOf: [{type: string}, {type: integer, format: int64}]
+    Hold:
+      description: A positive duration such as 10m, nanoseconds, or forever. The default is the field's stored hold.
+      oneOf: [{type: string}, {type: integer, format: int64}]
     Derived:
       description: A series for each device, worked out from the values that others hold. See reference/formulas.md.
       type: object
@@ -778,8 +781,8 @@ components:
         devices: {type: string, description: A Prometheus selector.}
         where: {type: string, maxLength: 4096}
         with: {type: object, additionalProperties: {type: string}, description: Binds names to selectors that each match one series.}
-        hold: {$ref: "#/components/schemas/Length"}
-        holds: {type: object, additionalProperties: {$ref: "#/components/schemas/Length"}, description: "Gives names in expr or where a limit of their own, in place of hold."}
+        hold: {$ref: "#/components/schemas/Hold"}
+        holds: {type: object, additionalProperties: {$ref: "#/components/schemas/Hold"}, description: "Gives names in expr or where a limit of their own, in place of hold."}
     Field:
       type: object
       required: [name]
@@ -884,7 +887,7 @@ components:
             functions:
               type: array
               minItems: 1
-              items: {type: string, enum: &functions [count, sum, mean, min, max, first, last, time_weighted_mean, increase, p5, p10, p25, median, p75, p90, p95]}
+              items: {type: string, enum: &functions [count, sum, mean, min, max, first, last, time_weighted_mean, increase, coverage, p5, p10, p25, median, p75, p90, p95]}
             each: {type: string, enum: *functions, description: 'With by, reduces each series to this for every window. The functions then go across the series.'}
             every:
               description: The length of the windows, as a duration, in months such as 3mo, or in nanoseconds. Without it the range is one window.
@@ -892,7 +895,7 @@ components:
             timezone: {description: A zone such as Europe/Vienna or an offset such as +01:00. The windows follow its clocks and calendar., type: string}
             by: {description: Merges the series that share their name and these labels. The list may be empty., type: array, items: {type: string}}
             interpolate: {type: string, enum: [previous], description: "Each value holds until the next point. It needs start and end."}
-            hold: {$ref: "#/components/schemas/Length"}
+            hold: {$ref: "#/components/schemas/Hold"}
             bins:
               description: In place of every, group points by the value of a field of their device. Bin k begins at k times the width, in decimal.
               type: object
@@ -919,6 +922,7 @@ components:
                   mean: *results
                   time_weighted_mean: {type: array, items: {type: number, format: double}}
                   increase: *results
+                  coverage: {type: array, items: {type: number, format: double}}
                   p5: *results
                   p10: *results
                   p25: *results
@@ -940,7 +944,7 @@ components:
         - type: object
           required: [start, end]
           properties:
-            hold: {$ref: "#/components/schemas/Length"}
+            hold: {$ref: "#/components/schemas/Hold"}
             min_length: {$ref: "#/components/schemas/Length"}
             every:
               description: As in an aggregate. The answer then has the time in each state for each window.

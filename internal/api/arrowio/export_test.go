@@ -24,13 +24,14 @@ func TestAnExportsBytesDoNotDependOnItsPieces(t *testing.T) {
 		w := NewExportWriter(NewWriter(&out, Header{Types: true, Text: true}))
 		var err error
 		for _, s := range []series.Series{{Name: "a"}, series.Series{Name: "a"}.Text(), {Name: "b"}} {
-			for from, to := 0, 0; from < points; from = to {
-				to = min(points, from+1+rng.IntN(longestPiece))
+			for from := 0; from < points; {
+				to := min(points, from+1+rng.IntN(longestPiece))
 				if series.IsText(s.Name) {
 					err = errors.Join(err, w.WriteText(s, times[from:to], words[from:to]))
 				} else {
 					err = errors.Join(err, w.WriteTyped(s, series.Float, times[from:to], values[from:to]))
 				}
+				from = to
 			}
 		}
 		if err := errors.Join(err, w.Close()); err != nil {
