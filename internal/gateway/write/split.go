@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/storage/home"
 )
 
 // isOutdated reports whether a part's group has split since the modulus that the part was made with, or devices have moved.
@@ -29,7 +28,7 @@ func (c *Client) resend(ctx context.Context, trip *Trip, number int, parts []bat
 // keep out one half while another is stored, and the other senders could not be told their replays.
 func (t *Trip) checkDivisible(part int) error {
 	if t.IsJoined != nil && t.IsJoined(part) && t.Standing(part).Left {
-		return cluster.Errorf(cluster.Overloaded, "devices have left group %d%s", t.Parts[part].Group, home.NoneStored)
+		return cluster.Errorf(cluster.Overloaded, "devices have left group %d", t.Parts[part].Group).Because(cluster.NoneStored)
 	}
 	return nil
 }

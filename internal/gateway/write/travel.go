@@ -239,7 +239,7 @@ func mayBeStored(err error) error {
 	if cluster.Is(err, cluster.Overloaded) {
 		code = cluster.Overloaded
 	}
-	return cluster.Errorf(code, "some points may not be stored, so send the request again: %v", err)
+	return cluster.Errorf(code, "some points may not be stored, so send the request again: %v", err).Because(reasonOf(err))
 }
 
 // sendApart sends the shares of joined parts that have failed, each as a part of its own, since one post may be the cause.

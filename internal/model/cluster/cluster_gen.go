@@ -696,36 +696,54 @@ func (z *Edition) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Error) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 6
-	// string "Code"
-	o = append(o, 0x86, 0xa4, 0x43, 0x6f, 0x64, 0x65)
-	o = msgp.AppendString(o, string(z.Code))
-	// string "Message"
-	o = append(o, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
-	o = msgp.AppendString(o, z.Message)
-	// string "Leader"
-	o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72)
-	o = msgp.AppendUint32(o, uint32(z.Leader))
-	// string "NeededBytes"
-	o = append(o, 0xab, 0x4e, 0x65, 0x65, 0x64, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.NeededBytes)
-	// string "LimitBytes"
-	o = append(o, 0xaa, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
-	o = msgp.AppendInt64(o, z.LimitBytes)
-	// string "Unreachable"
-	o = append(o, 0xab, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
-	for za0001 := range z.Unreachable {
-		// map header, size 3
-		// string "Series"
-		o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x65, 0x73)
-		o = msgp.AppendString(o, z.Unreachable[za0001].Series)
-		// string "Start"
-		o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
-		o = msgp.AppendInt64(o, z.Unreachable[za0001].Start)
-		// string "End"
-		o = append(o, 0xa3, 0x45, 0x6e, 0x64)
-		o = msgp.AppendInt64(o, z.Unreachable[za0001].End)
+	// check for omitted fields
+	zb0001Len := uint32(7)
+	var zb0001Mask uint8 /* 7 bits */
+	_ = zb0001Mask
+	if z.Reason == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x4
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Code"
+		o = append(o, 0xa4, 0x43, 0x6f, 0x64, 0x65)
+		o = msgp.AppendString(o, string(z.Code))
+		// string "Message"
+		o = append(o, 0xa7, 0x4d, 0x65, 0x73, 0x73, 0x61, 0x67, 0x65)
+		o = msgp.AppendString(o, z.Message)
+		if (zb0001Mask & 0x4) == 0 { // if not omitted
+			// string "Reason"
+			o = append(o, 0xa6, 0x52, 0x65, 0x61, 0x73, 0x6f, 0x6e)
+			o = msgp.AppendUint32(o, uint32(z.Reason))
+		}
+		// string "Leader"
+		o = append(o, 0xa6, 0x4c, 0x65, 0x61, 0x64, 0x65, 0x72)
+		o = msgp.AppendUint32(o, uint32(z.Leader))
+		// string "NeededBytes"
+		o = append(o, 0xab, 0x4e, 0x65, 0x65, 0x64, 0x65, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.NeededBytes)
+		// string "LimitBytes"
+		o = append(o, 0xaa, 0x4c, 0x69, 0x6d, 0x69, 0x74, 0x42, 0x79, 0x74, 0x65, 0x73)
+		o = msgp.AppendInt64(o, z.LimitBytes)
+		// string "Unreachable"
+		o = append(o, 0xab, 0x55, 0x6e, 0x72, 0x65, 0x61, 0x63, 0x68, 0x61, 0x62, 0x6c, 0x65)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unreachable)))
+		for za0001 := range z.Unreachable {
+			// map header, size 3
+			// string "Series"
+			o = append(o, 0x83, 0xa6, 0x53, 0x65, 0x72, 0x69, 0x65, 0x73)
+			o = msgp.AppendString(o, z.Unreachable[za0001].Series)
+			// string "Start"
+			o = append(o, 0xa5, 0x53, 0x74, 0x61, 0x72, 0x74)
+			o = msgp.AppendInt64(o, z.Unreachable[za0001].Start)
+			// string "End"
+			o = append(o, 0xa3, 0x45, 0x6e, 0x64)
+			o = msgp.AppendInt64(o, z.Unreachable[za0001].End)
+		}
 	}
 	return
 }
@@ -764,15 +782,25 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Message")
 				return
 			}
-		case "Leader":
+		case "Reason":
 			{
 				var zb0003 uint32
 				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "Reason")
+					return
+				}
+				z.Reason = Reason(zb0003)
+			}
+		case "Leader":
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "Leader")
 					return
 				}
-				z.Leader = NodeID(zb0003)
+				z.Leader = NodeID(zb0004)
 			}
 		case "NeededBytes":
 			z.NeededBytes, bts, err = msgp.ReadInt64Bytes(bts)
@@ -787,26 +815,26 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Unreachable":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unreachable")
 				return
 			}
-			if cap(z.Unreachable) >= int(zb0004) {
-				z.Unreachable = (z.Unreachable)[:zb0004]
+			if cap(z.Unreachable) >= int(zb0005) {
+				z.Unreachable = (z.Unreachable)[:zb0005]
 			} else {
-				z.Unreachable = make([]Gap, zb0004)
+				z.Unreachable = make([]Gap, zb0005)
 			}
 			for za0001 := range z.Unreachable {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unreachable", za0001)
 					return
 				}
-				for zb0005 > 0 {
-					zb0005--
+				for zb0006 > 0 {
+					zb0006--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Unreachable", za0001)
@@ -854,7 +882,7 @@ func (z *Error) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Error) Msgsize() (s int) {
-	s = 1 + 5 + msgp.StringPrefixSize + len(string(z.Code)) + 8 + msgp.StringPrefixSize + len(z.Message) + 7 + msgp.Uint32Size + 12 + msgp.Int64Size + 11 + msgp.Int64Size + 12 + msgp.ArrayHeaderSize
+	s = 1 + 5 + msgp.StringPrefixSize + len(string(z.Code)) + 8 + msgp.StringPrefixSize + len(z.Message) + 7 + msgp.Uint32Size + 7 + msgp.Uint32Size + 12 + msgp.Int64Size + 11 + msgp.Int64Size + 12 + msgp.ArrayHeaderSize
 	for za0001 := range z.Unreachable {
 		s += 1 + 7 + msgp.StringPrefixSize + len(z.Unreachable[za0001].Series) + 6 + msgp.Int64Size + 4 + msgp.Int64Size
 	}
@@ -3006,6 +3034,34 @@ func (z *Position) Msgsize() (s int) {
 		s += z.Split.Msgsize()
 	}
 	s += 5 + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Reason) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint32(o, uint32(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Reason) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint32
+		zb0001, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Reason(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Reason) Msgsize() (s int) {
+	s = msgp.Uint32Size
 	return
 }
 

@@ -20,6 +20,21 @@ const (
 	Overtaken Code = "overtaken"
 )
 
+// Reason is a set of facts about a failure that its caller acts on.
+type Reason uint32
+
+// These are why a leader refuses a write as Overloaded.
+const (
+	// BehindOnSeals says that a seal will make room for it.
+	BehindOnSeals Reason = 1 << iota
+	// Erased says that its sender has left, and a later erasure names one of its points.
+	Erased
+	// BeingErased says that instead while the erasure may yet fail.
+	BeingErased
+	// NoneStored says that no copy of it has been stored.
+	NoneStored
+)
+
 // Gap is a time range of a series, or of a selector's matches, that could not be reached.
 type Gap struct {
 	Series     string
@@ -30,6 +45,7 @@ type Gap struct {
 type Error struct {
 	Code    Code
 	Message string
+	Reason  Reason `msg:",omitempty"` // release 0.6.1 neither sends it nor passes it on
 
 	Leader                  NodeID // NotLeader: who leads, if known
 	NeededBytes, LimitBytes int64  // OverBudget
@@ -43,6 +59,12 @@ func (e *Error) Error() string { return e.Message }
 // Errorf returns an Error with the given code.
 func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// Because sets the Reason, and returns e.
+func (e *Error) Because(reason Reason) *Error {
+	e.Reason = reason
+	return e
 }
 
 // NotLeading is the answer of a node that was taken for a group's leader. leader is zero if it knows of none.

@@ -159,7 +159,7 @@ func (r *replica) countBacklog() error {
 	first, last := r.svc.nearPresent()
 	if state.FileBytes*int64(r.state.SurplusFiles(first, last, int64(r.svc.Tuning.FilePoints))) > r.indexLimit() {
 		r.svc.upkeep.NoteShortage()
-		return cluster.Errorf(cluster.Overloaded, "group %d has too many files of late points to merge, and %s", r.group, BehindOnSeals)
+		return cluster.Errorf(cluster.Overloaded, "group %d has too many files of late points to merge, and %s", r.group, BehindOnSeals).Because(cluster.BehindOnSeals)
 	}
 	return nil
 }
@@ -168,7 +168,7 @@ func (r *replica) countBacklog() error {
 func (r *replica) checkTables() error {
 	if plan := r.shelving(); r.state.TableBytes() > 2*plan.MostBytes && r.state.ShelvableBytes(plan) > plan.MostBytes {
 		r.svc.wake.Notify()
-		return cluster.Errorf(cluster.Overloaded, "group %d has yet to put its history in manifests, and %s", r.group, BehindOnSeals)
+		return cluster.Errorf(cluster.Overloaded, "group %d has yet to put its history in manifests, and %s", r.group, BehindOnSeals).Because(cluster.BehindOnSeals)
 	}
 	return nil
 }

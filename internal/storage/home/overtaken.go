@@ -29,18 +29,16 @@ const (
 	ageQuestions, doubtTime = 8, reconfirmTime / 3
 )
 
-// SenderHasLeft ends the refusal of a part that a delete keeps out. Leaders of every release use these words.
-const SenderHasLeft = "its sender has left"
-
-// StillErasing ends it instead if the delete may yet fail. Gateways of earlier releases then keep the part too.
-const StillErasing = "that is still under way, and the write's sender has gone"
-
-// NoneStored is in the refusal of an overtaken part if no copy of it has been stored.
-const NoneStored = ", which has stored none of it"
+// Gateways of release 0.6.1 go by these words of a refusal, in place of its cluster.Reason.
+const (
+	SenderHasLeft = "its sender has left"                                      // ends it, for cluster.Erased
+	StillErasing  = "that is still under way, and the write's sender has gone" // ends it, for cluster.BeingErased
+	NoneStored    = ", which has stored none of it"
+)
 
 var (
-	errSenderHasLeft = errors.New(SenderHasLeft)
-	errStillErasing  = errors.New(StillErasing)
+	errSenderHasLeft = cluster.Errorf(cluster.Overloaded, SenderHasLeft).Because(cluster.Erased)
+	errStillErasing  = cluster.Errorf(cluster.Overloaded, StillErasing).Because(cluster.BeingErased)
 	errInDoubt       = errors.New("it may name the write's points")
 )
 
@@ -96,7 +94,7 @@ func (p *passage) reconfirm(ctx context.Context) (uint64, error) {
 	defer cancel()
 	asked := r.state.Stats().Applied + 1
 	if p.refused = p.ask(ctx); p.refused != nil {
-		return 0, p.refusal("")
+		return 0, p.refusal(false)
 	}
 	p.awaited = asked
 	return asked, nil
@@ -169,8 +167,12 @@ func (p *passage) erasuresSince(at time.Duration) (moments []state.Moment) {
 	return moments
 }
 
-func (p *passage) refusal(stored string) error {
-	return cluster.Errorf(cluster.Overloaded, "a delete overtook the write on its way to group %d%s: %v", p.replica.group, stored, p.refused)
+func (p *passage) refusal(noneStored bool) error {
+	reason, stored := cluster.AsError(p.refused).Reason, ""
+	if noneStored {
+		reason, stored = reason|cluster.NoneStored, NoneStored
+	}
+	return cluster.Errorf(cluster.Overloaded, "a delete overtook the write on its way to group %d%s: %v", p.replica.group, stored, p.refused).Because(reason)
 }
 
 // conclude ends a part that has been refused. An earlier copy may have been stored, or be about to, so it logs an entry
@@ -182,9 +184,9 @@ func (p *passage) conclude(ctx context.Context) (*state.Result, error) {
 		return result, err
 	}
 	if stats := r.state.Stats(); p.header.Sent <= max(stats.Floor, stats.ReceiptFloor) {
-		return nil, p.refusal("")
+		return nil, p.refusal(false)
 	}
-	return nil, p.refusal(NoneStored)
+	return nil, p.refusal(true)
 }
 
 func (p *passage) end() {

@@ -150,10 +150,10 @@ func (r *replica) headFull() error {
 	if failure := r.sealer.failure.Load(); failure != nil && *failure != nil {
 		return cluster.Errorf(cluster.Overloaded, "group %d cannot seal its points: %v", r.group, *failure)
 	}
-	return cluster.Errorf(cluster.Overloaded, "group %d %s", r.group, BehindOnSeals)
+	return cluster.Errorf(cluster.Overloaded, "group %d %s", r.group, BehindOnSeals).Because(cluster.BehindOnSeals)
 }
 
-// BehindOnSeals ends the refusal of a write that a seal will make room for. Gateways know the refusal by it.
+// BehindOnSeals ends the refusal of a write that a seal will make room for. Gateways of release 0.6.1 know the refusal by it.
 const BehindOnSeals = "is taking points faster than it can seal them"
 
 // planSeal runs on every replica.

@@ -131,6 +131,17 @@ func TestBarsOfEarlierReleasesAreInNoCheckpointUntilTheyAreShared(t *testing.T) 
 	restored.want("a bar that states nothing may name all", mayName(restored.State, numberAt("other", 50), 0))
 }
 
+// Such a checkpoint has only the index of its last bar.
+func TestACheckpointOfAnEarlierReleaseKeepsNoPostOut(t *testing.T) {
+	r := replayed{New(0), t}
+	r.do(&Bar{}, nil)
+	r.restart()
+	r.want("it keeps none out", mayName(r.State, numberAt("v", 5), 0) && !keepsOut(r.State, numberAt("v", 5), 0))
+	r.do(&ShareBars{Checked: r.Applied, Barred: r.BarredSince(0, math.MinInt64)}, nil)
+	r.restart()
+	r.want("nor does its record, once shared", mayName(r.State, numberAt("v", 5), 0) && !keepsOut(r.State, numberAt("v", 5), 0))
+}
+
 func TestOnlyAReplaceThatTakesEffectKeepsPostsOut(t *testing.T) {
 	r, spans := replayed{New(0), t}, []Replaced{{fieldOf("v"), 0, 9}}
 	replace := func(awaited uint64) *Result {
