@@ -11,7 +11,7 @@ State: fixed
 **Fix.** The record of [late_write_undoes_erasure_after_move](late_write_undoes_erasure_after_move.md) outlasts restarts, and so do its ages. A bar has its machine's uptime, and the leader logs an erasure's age whenever that has doubled. Before it refuses a post, a leader asks the node that logged the bar, and the group's voters.
 [delete_before_outage_drops_later_posts](delete_before_outage_drops_later_posts.md) has the case in which none of them knows.
 
-**Tests.** `TestAnEarlierErasureDropsNoPostWhileAClusterComesBack` fails under the mutants `bars-own-clock` and `bars-aged`. `TestAnErasureKeepsOutJustTheEarlierPostsThatItNames` has a gateway that is cut off, and `TestTheReplicasOfALeaderThatIsGoneKnowWhenItErased` a dead leader.
+**Tests.** `TestAnEarlierErasureDropsNoPostWhileAClusterComesBack` has that case. `TestAnErasureKeepsOutJustTheEarlierPostsThatItNames` has a gateway that is cut off, and `TestTheReplicasOfALeaderThatIsGoneKnowWhenItErased` a dead leader.
 
 **Cost.** About 22 small entries in each group over the 30 days after an erasure, and never more than one for each look at the chores. A refusal waits up to 250 ms for a silent node. A delete's 30 ms now count from its bar's commit.
 

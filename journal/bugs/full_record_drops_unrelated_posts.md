@@ -1,6 +1,6 @@
-# A full record of bars drops posts of other series
+# A full record of bars dropped posts of other series
 
-State: open
+State: fixed
 
 **Found by** a model that read [the design](../../docs/internals/erasing.md#the-record-of-bars).
 
@@ -8,9 +8,8 @@ State: open
 
 **Cause.** The record keeps 2 MiB of extents, and 128 KiB of those over an hour old. The oldest then merge into one that has all series.
 
-**Fix.** None was built. A paused or cut-off node can hold a post for any time, and no other knows of it. To judge it exactly, a group must know every series that was named since, which no bounded memory can.
-A larger record or a filter of hashes only moves the limit, and forgetting an extent lets posts undo deletes. A fix needs the old extents in files that are copied, split and moved with the group.
+**Fix.** [No post is dropped in doubt](../posts-in-doubt.md). No bounded memory can judge every post exactly, so one that only a forgotten delete names is stored.
 
-**Tests.** `TestAFullRecordKeepsOutNoPostOfAnotherSeries` is expected to fail.
+**Tests.** `TestAFullRecordDropsOnlyThePostsThatItKnowsToBeNamed` and `TestTheRecordNamesAPostOnlyAsAPlainListOfDeletesDoes`.
 
-**Cost.** None.
+**Cost.** Such a post undoes that delete.

@@ -12,6 +12,8 @@ State: fixed
 Asking the parent for its present record lost: a later transfer ties that to the parent's devices, so it would let posts undo deletes in the child.
 If no node has both applied the split and run on until the child started, this is [held_restart_drops_unrelated_posts](held_restart_drops_unrelated_posts.md).
 
-**Tests.** `TestAnErasureKeepsOutJustTheEarlierPostsThatItNames` and `TestAChildRegainsTheBarsThatItsParentHadAtTheSplit`, under `bars-bequeathed*`.
+**Replaced.** That copy is gone, since [a record that cannot tell drops no post](../posts-in-doubt.md).
+
+**Tests.** `TestAnErasureKeepsOutJustTheEarlierPostsThatItNames`.
 
 **Cost.** The copy's memory, at most that of the record, until the next split or restart.

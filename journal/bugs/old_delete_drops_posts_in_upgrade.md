@@ -25,6 +25,6 @@ A replica of this release keeps its record [in a file beside the checkpoint](hel
 
 **Cost.** None.
 
-**Closed.** [Upgrades now roll only from cluster version 6](../dropping-old-versions.md#raising-it-to-version-6). So no cluster stays at version 5. Its record is in every checkpoint from the first start of the new program, and writers are let in only after that.
+**Closed.** [Upgrades now roll only from cluster version 6](../dropping-old-versions.md#raising-it-to-version-6). So no cluster stays at version 5. The first start of the new program still finds only the last bar's index, which [now drops no post](../posts-in-doubt.md).
 
-**Tests.** `TestAnOldErasureDropsNoPostOfARestart` and `TestAnOldErasureDropsNoPostOfALongOutage`.
+**Tests.** `TestACheckpointOfAnEarlierReleaseKeepsNoPostOut`, `TestAnOldErasureDropsNoPostOfARestart` and `TestAnOldErasureDropsNoPostOfALongOutage`.

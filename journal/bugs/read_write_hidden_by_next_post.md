@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** CI, in `TestAnOverdueWriteUndoesNoDeleteThoughAnotherFollowsIt`. On a busy host that failed in 1 of 80 runs.
+**Found by** CI, in a test of an overdue write that another follows. On a busy host that failed in 1 of 80 runs.
 
 **How it showed.** One deleted point came back, and in another run nine.
 

@@ -1,6 +1,6 @@
 # A TLS close or a second request after a delete let an overdue write undo it
 
-State: fixed
+State: assumption
 
 **Found by** a tester, a model, with real processes: 24 senders of four sizes posted to a node that was paused at a random moment.
 
@@ -14,4 +14,6 @@ The express path sees whether more bytes follow. net/http hides that, so all its
 
 **The cost.** Nothing tells that post from one that was sent after the delete. If a delete in the same pause names one of its points, such a post now gets 503 too. It is dropped and counted if its sender has left. Nobody was told that it was stored.
 
-**Tests.** `TestAnOverdueWriteUndoesNoDeleteThoughTLSClosesLater` and `TestAnOverdueWriteUndoesNoDeleteThoughAnotherFollowsIt`.
+**Taken back.** That dropped corrections on a guess. [A post in doubt is now stored](../posts-in-doubt.md), so a request counts as having come with its connection's last bytes.
+
+**Tests.** `TestADeleteKeepsOutJustTheEarlierPostsOverTLS` and `TestADeleteKeepsOutJustTheEarlierPostsOfAPause`.
