@@ -30,7 +30,7 @@ Markers and spared values already moved. Random series of all three kinds gave t
 
 | Case | Was | Now |
 |---|---|---|
-| The new name has another hold, or lacks the unit | Other answers | Refused. Copying the setting would change every other series of the new name |
+| The new name has another hold, or lacks the unit | Other answers | They are copied if it has no settings and no other series, and otherwise it is refused. At first we always refused, which broke the manual's own example |
 | The new field has text or markers among the old one's numbers | They ended the values | Needs `--merge`, as other numbers do |
 | A spared value moves to a device with no points, or stays on one that loses all | Lost within a minute | Refused, unless its field holds `forever` |
 

@@ -117,7 +117,11 @@ func learn(ctx context.Context, node *admin.Client, change *rename.Change, comma
 		return err
 	}
 	change.Markers, change.Fresh = true, !slices.Contains(unfinished, command)
-	change.Fields, err = node.Fields(ctx)
+	fields, err := node.Fields(ctx)
+	change.Fields = map[string]admin.Field{}
+	for _, f := range fields {
+		change.Fields[f.Name] = f
+	}
 	return err
 }
 
@@ -152,6 +156,12 @@ func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 	if !c.Yes {
 		return previewRename(plan)
 	}
+	if f := plan.Field; f != nil {
+		inherited := admin.FieldChange{Name: f.Name, Hold: &f.Hold, Unit: &f.Unit}
+		if _, err := node.ChangeFields(ctx, &admin.FieldChanges{Fields: []admin.FieldChange{inherited}}); err != nil {
+			return err
+		}
+	}
 	return run.moveAll(ctx, plan.Moves)
 }
 
@@ -164,6 +174,9 @@ func previewRename(plan *rename.Plan) error {
 	moves := rename.OfPoints(plan.Moves)
 	for _, m := range moves[:min(len(moves), 3)] {
 		fmt.Println("  " + render.Plain(fmt.Sprint(m.From, " to ", m.To)))
+	}
+	if plan.Field != nil {
+		fmt.Println("The new name would get the old one's stored hold and unit")
 	}
 	if plan.Spared > 0 {
 		fmt.Println("It would also move", quantity(int64(plan.Spared), "value"), "that retention has spared")

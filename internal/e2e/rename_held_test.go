@@ -86,6 +86,7 @@ m,turbine=T1 power=1,wind=1,speed=1 %[2]d
 m,turbine=T1 noisy="Bad",early=5 %[3]d
 m,turbine=T1 power=2,wind=2,speed=2,pitch=4 %[4]d
 m,turbine=T2 rated=3000 %[1]d
+m,turbine=T4 output=1,breeze=1 %[4]d
 m,turbine=T2 power=7 %[4]d
 m,turbine=T2,part=gear oil=7 %[4]d`, ago(100), ago(5), ago(4), ago(3)))
 	s.wantText(s.scrape("", "up", sampleAt(int(now.Unix()-markedFrom-9), 1), sampleAt(int(now.Unix()-markedFrom-1), 1)), "204")
@@ -134,5 +135,23 @@ func TestTheClusterListsTheValuesThatAreDueByATime(t *testing.T) {
 		if len(got) != want || want == 1 && got[0].T != at {
 			t.Errorf("by %d, these are due: %v", dueBy, got)
 		}
+	}
+}
+
+// The sender uses the new name already.
+func TestANewNameGetsTheHoldAndUnitOfTheOld(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	start, end := now.Add(-9*time.Hour), now.Add(-time.Hour)
+	s.write(fmt.Sprintf("m,turbine=T1 power=1 %d\nm,turbine=T1 output=2 %d", now.Add(-5*time.Hour).UnixNano(), now.UnixNano()))
+	s.shardline("field", "set", "power", "--hold", "10m", "--unit", "kW")
+	want := strings.ReplaceAll(s.heldAnswers("power", start, end), "power", "output")
+	s.fails("add --yes", "admin", "rename", "power", "--name", "output")
+	if fields := s.shardline("field", "list"); strings.Contains(fields, "output") {
+		t.Fatalf("a count has left %s", fields)
+	}
+	s.shardline("admin", "rename", "power", "--name", "output", "--yes")
+	if got := s.heldAnswers("output", start, end); got != want || strings.Count(s.shardline("field", "list"), "kW") != 2 {
+		t.Fatalf("the answers were\n%s\nand are\n%s", want, got)
 	}
 }

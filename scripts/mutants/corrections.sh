@@ -19,3 +19,4 @@ mutant replace-spares storage/state/replace.go 'if len(e.Spared) > 0' 'if false'
 mutant spared-due-by api/spared.go 'Clock: in.DueBy' 'Clock: 0' ./internal/e2e -run ListsTheValuesThatAreDue
 mutant window-as-one storage/repair/move.go 'leaving[f.Ref.ID] = true' '' ./internal/sim/promises -run AWindowMoveAsOne
 mutant window-held-back storage/repair/batches.go 'failed[f.Window] = true' '' ./internal/storage/repair -run NoMoveParts
+mutant rename-inherits tools/rename/plan.go 'Field: field}' 'Field: map[bool]*admin.Field{true: field}[false]}' ./internal/e2e -run GetsTheHoldAndUnit

@@ -1,6 +1,7 @@
 package rename
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -22,11 +23,36 @@ import (
 const anySeries = `{__name__=~".+"}`
 
 func (c *Change) field(name string) admin.Field {
-	at, found := slices.BinarySearchFunc(c.Fields, name, func(f admin.Field, name string) int { return strings.Compare(f.Name, name) })
-	if !found {
-		return admin.Field{Name: name}
+	return cmp.Or(c.Fields[name], admin.Field{Name: name})
+}
+
+// inherit gives the new name the hold and unit of an old one, if it has neither, and no series but those that the moves go to.
+// It returns what the cluster must then be told, or nil.
+func (c *Change) inherit(ctx context.Context, in *client.Client, moves []*Move) (*admin.Field, error) {
+	at := slices.IndexFunc(moves, func(m *Move) bool { return c.Fields[m.From.Name] != admin.Field{} })
+	if c.Name == "" || at < 0 || c.Fields[c.Name] != (admin.Field{}) {
+		return nil, nil
 	}
-	return c.Fields[at]
+	targets := map[series.Series]bool{}
+	for _, m := range moves {
+		targets[fieldOf(m.To)] = true
+	}
+	named, hasOthers := []string{"{__name__=" + series.Quote(c.Name) + "}"}, false
+	err := eachExtent(ctx, in, client.Scope{Selectors: named, Type: client.All}, func(m *Move) error {
+		hasOthers = hasOthers || !targets[fieldOf(m.From)]
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	spared, err := in.ListSpared(ctx, client.SparedMove{Selectors: named})
+	if err != nil || hasOthers || slices.ContainsFunc(spared, func(v client.Spared) bool { return !targets[fieldOf(v.Series)] }) {
+		return nil, err
+	}
+	field := c.Fields[moves[at].From.Name]
+	field.Name = c.Name
+	c.Fields[c.Name] = field
+	return &field, nil
 }
 
 func (c *Change) holdsForever(name string) bool {

@@ -30,7 +30,7 @@ type Change struct {
 	Retention func(context.Context, []admin.NamedSeries) (*admin.Kept, error)
 	// Markers says that the cluster stores stale markers, spared values and Fields.
 	Markers bool
-	Fields  []admin.Field
+	Fields  map[string]admin.Field // by name
 	// Fresh says that no earlier run is unfinished, so no points of the new series have come from the old ones.
 	Fresh bool
 }
@@ -54,6 +54,8 @@ type Plan struct {
 	Moves []*Move
 	// Spared counts the values that move although their points have expired.
 	Spared int
+	// Field, if not nil, must be stored before the first move.
+	Field *admin.Field
 }
 
 // Plan counts what is left to do, and checks that no two histories would be mixed, and no held value changed.
@@ -67,6 +69,10 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (*Plan, error
 		return nil, err
 	}
 	all := slices.Concat(moves, spared)
+	field, err := c.inherit(ctx, cluster, all)
+	if err != nil {
+		return nil, err
+	}
 	if err := cmp.Or(checkDistinct(all), c.checkFields(all)); err != nil {
 		return nil, err
 	}
@@ -83,7 +89,7 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (*Plan, error
 		devices[m] = keyOf(m.From).Device
 	}
 	slices.SortStableFunc(moves, func(a, b *Move) int { return cmp.Or(cmp.Compare(a.keep, b.keep), cmp.Compare(devices[a], devices[b])) })
-	return &Plan{Moves: moves, Spared: len(OfPoints(spared))}, nil
+	return &Plan{Moves: moves, Spared: len(OfPoints(spared)), Field: field}, nil
 }
 
 // list returns the moves of points and of stale markers.
