@@ -36,6 +36,14 @@ No such rule can keep all of 0.6.1's names, since those differed between months.
 - Words get the name that numbers would. 0.6.1 gave them the bare heading. A column past the last caption's group keeps its bare heading for both.
 - A repeated `Spare` over different units now joins the units on, like any other repeat.
 
+A tester found those in ordinary files, such as two turbines with three readings each, whose nightly import split its history with exit 0.
+
+| Option | Outcome |
+|---|---|
+| Only the changelog says so | A nightly job does not read it |
+| Ask about every join | Sound files would be refused again, also in a new cluster |
+| **Ask only if the cluster has the column under another reading of the two rows, and not under this one** | Chosen. It costs one look-up, for joined headings alone. A token that only writes cannot make it |
+
 ## Zones
 
 A remark gives a zone only if a closed grammar matches all of it. Word lists remain, but only to make import ask, or to draft.

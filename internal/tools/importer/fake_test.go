@@ -31,6 +31,7 @@ type fakeCluster struct {
 	file   File // what is stated of each file besides its Options
 
 	skipsStrings bool // by default, in line protocol; otherwise it refuses them
+	lookUpStatus int  // if set, that of every look-up
 
 	mu           sync.Mutex
 	points       map[string]map[int64]float64 // by series, less its _measurement
@@ -58,6 +59,10 @@ func (f *fakeCluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if r.Method == http.MethodGet {
+		f.listNames(w)
+		return
+	}
 	var refused []client.Refusal
 	if r.URL.Path == "/api/v1/bulk" {
 		var replays int
@@ -79,6 +84,19 @@ func (f *fakeCluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(client.Error{
 		Code: client.RefusedPoints, Message: "refused", RefusedCount: len(refused), Refused: refused[:min(len(refused), 100)],
 	})
+}
+
+// listNames gives those of the series of numbers that have no labels.
+func (f *fakeCluster) listNames(w http.ResponseWriter) {
+	if f.lookUpStatus != 0 {
+		w.WriteHeader(f.lookUpStatus)
+		return
+	}
+	var names []string
+	for name := range f.points {
+		names = append(names, strings.Trim(name, `{"}`))
+	}
+	_ = json.NewEncoder(w).Encode(map[string]any{"values": names})
 }
 
 func (f *fakeCluster) bulk(body io.Reader) (refused []client.Refusal, replays int) {

@@ -133,8 +133,9 @@ func (f *File) loadTable(ctx context.Context, job *loader.Job, source *reader.So
 		return err
 	}
 	job.Report.Unit, job.Report.Mapping = table.Unit, m
+	var draft guess.Draft
 	if m == nil {
-		draft, err := guess.Table(table, how, &f.Options)
+		draft, err = guess.Table(table, how, &f.Options)
 		m, job.Report.Mapping, job.Report.Notes = draft.Mapping, draft.Mapping, draft.Notes
 		if lines := slices.Collect(maps.Values(table.Uncalculated)); err != nil && lines != nil {
 			return fmt.Errorf("%w; also, row %d %s", err, slices.Max(lines), loader.NeverCalculated)
@@ -147,6 +148,9 @@ func (f *File) loadTable(ctx context.Context, job *loader.Job, source *reader.So
 	}
 	labels, err := f.labels(m, source.Stem)
 	if err != nil {
+		return err
+	}
+	if err := checkHistory(ctx, job.Client, draft, labels); err != nil {
 		return err
 	}
 	return job.Table(ctx, table, m, labels)

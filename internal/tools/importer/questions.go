@@ -80,6 +80,8 @@ func (f *File) assume(flag ask.Flag) bool {
 		return err == nil && fill(&f.Zone, zone)
 	case "--day-first":
 		return fill(&f.DateOrder, mapping.DayFirst)
+	case "--month-first":
+		return fill(&f.DateOrder, mapping.MonthFirst)
 	case "--repeated-hour":
 		return fill(&f.RepeatedHour, mapping.RepeatedHour(value))
 	case "--time-column":

@@ -85,6 +85,10 @@ func TestTheDefaultPolicyOfADumpGetsNoLabel(t *testing.T) {
 		{"farm/autogen", "farm/year", "farm/former_autogen"},
 		{"farm/year mill/autogen", "year", "farm mill"},
 		{"farm/year farm/week mill/year mill/week", "farm/year mill/week", "farm farm/week mill/year mill"},
+		{"farm/year farm/week mill/week", "year week", ""},
+		{"farm/year farm/autogen mill/autogen", "year autogen", ""},
+		{"farm/year mill/autogen", "year autogen", "farm mill"},
+		{"farm/year farm/autogen", "year autogen", "farm farm"},
 		{"farm/year", "yaer", ""},
 		{"farm/year", "fram/year", ""},
 		{"farm/year mill/week", "year", ""},
@@ -139,5 +143,18 @@ func TestOnlyPlainStatementsShowThatAutogenIsTheDefault(t *testing.T) {
 	}
 	for _, statements := range []string{week + " DEFAULT", "CREATE DATABASE farm WITH NAME week", "CREATE DATABASE mill"} {
 		expectDrafts(t, "# DDL\n"+statements+"\n"+points, "--default-policy farm/week")
+	}
+}
+
+func TestAnAmericanClockDraftsTheMonthFirst(t *testing.T) {
+	expectDrafts(t, "Time,p\n7/8/2024 1:00 PM,1\n", "--month-first")
+	expectDrafts(t, "Time,p\n7/8/2024 13:00,1\n", "--day-first")
+}
+
+func TestNoDraftMergesTablesThatEachHaveTheirOwnCaption(t *testing.T) {
+	f := newFakeCluster(t)
+	_, err := f.load(t, "Turbine: T1\ntime,v\n2024-07-01 12:00,1\n\nTurbine: T2\ntime,v\n2024-07-01 13:00,2\n", Options{})
+	if _, drafted := errors.AsType[*ask.Questions](err); drafted || err == nil || len(f.points) > 0 {
+		t.Errorf("got %v, and stored %s", err, f)
 	}
 }

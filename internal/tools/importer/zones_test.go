@@ -130,3 +130,16 @@ func TestWhatMaySpeakOfAZoneIsAskedAboutWhereverItStands(t *testing.T) {
 	}
 	expect(t, "Site: Tallinn\ntime,v\n2024-07-01 12:00,1\n", Options{}, "v 2024-07-01T12:00:00=1")
 }
+
+func TestAShiftOrALocalClockInOtherWordsIsAskedAbout(t *testing.T) {
+	const row = ",v\n2024-07-01 12:00,1\n"
+	for _, title := range []string{"TZOffset=120", "Greenwich +2", "Saat dilimi: +3", "Múi giờ: +7", "Ora locale", "Czas lokalny", "Local"} {
+		expect(t, title+"\ntime"+row, Options{}, "!--timezone")
+	}
+	for _, heading := range []string{"Czas lokalny", "Местное время", "北京时间", "当地时间"} {
+		expect(t, heading+row, Options{}, "!--timezone")
+	}
+	for _, top := range []string{"Время", "时间", "Дата и время", "Local weather station\ntime", "Height: +80\ntime"} {
+		expect(t, top+row, Options{}, "v 2024-07-01T12:00:00=1")
+	}
+}

@@ -52,6 +52,8 @@ type Options struct {
 type Draft struct {
 	Mapping *mapping.Mapping // nil until the columns are known
 	Notes   []string
+	// Rivals are the other readings of two rows of headings that were joined with no flag. The first two take each row alone.
+	Rivals []Reading
 }
 
 // guesser is what is known of a table so far.

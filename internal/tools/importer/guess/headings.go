@@ -169,6 +169,7 @@ func (p *top) nameColumns(own *reader.Row, rows []*reader.Row) ([]string, error)
 		case p.mayBeTitleOf(own, other):
 			return nil, p.askForHeadings([]*reader.Row{other, own}, own)
 		default:
+			p.rivals = readingsOf(own, other)
 			return names, nil
 		}
 	}
@@ -188,9 +189,10 @@ func (p *top) needsJoining(own, other *reader.Row) bool {
 	return !p.areDistinct(own.Cells) || lacks && !p.mayBeTitleOf(own, other) && !p.isOnlyUnits(other)
 }
 
-// mayBeTitleOf reports whether another row stands above the headings, with words of its own over the time.
+// mayBeTitleOf reports whether another row stands above the headings, with only one cell or with words of its own over the time.
 func (p *top) mayBeTitleOf(own, other *reader.Row) bool {
-	return other.Line < own.Line && other.Cell(p.key) != "" && other.Cell(p.key) != own.Cell(p.key)
+	overTime := other.Cell(p.key) != "" && other.Cell(p.key) != own.Cell(p.key)
+	return other.Line < own.Line && (overTime || len(other.Filled()) == 1)
 }
 
 // join returns the names that two rows give together, and whether those are distinct. The upper row has captions, each of which

@@ -70,6 +70,8 @@ type top struct {
 
 	first int // the index of the first row of data
 	key   int // a column in which the rows of data have a time, or its first part
+
+	rivals []Reading // of the rows that nameColumns has joined
 }
 
 // Delimiter returns the one that makes the most data of a file's head.
@@ -113,6 +115,7 @@ func (g *guesser) findLayout(m *mapping.Mapping) (err error) {
 		if err := p.checkNoDataAbove(heading); err != nil {
 			return err
 		}
+		g.Rivals = p.rivals
 		g.above, g.sample, m.DataLine = p.rows[:p.first], p.data(), p.dataLine(heading)
 		if g.headingLine = cmp.Or(heading.Line, p.rows[p.first].Line); heading.Line > 0 {
 			g.note("the headings are on %s %d", g.file.Unit, heading.Line)

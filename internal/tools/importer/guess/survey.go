@@ -152,7 +152,7 @@ func (s *surveyor) assignColumns() error {
 		if role == mapping.Skip {
 			continue
 		}
-		name := uniqueName(c, names)
+		name := uniqueName(c.name, c.index, names)
 		switch unfit := typed && role == mapping.Text; {
 		case role != mapping.Value && role != mapping.Text:
 			continue
@@ -182,10 +182,9 @@ func (s *surveyor) assignColumns() error {
 }
 
 // uniqueName numbers a column whose name an earlier one has taken, whatever either holds.
-func uniqueName(c *column, taken map[string]bool) string {
-	name := c.name
+func uniqueName(name string, column int, taken map[string]bool) string {
 	for taken[name] {
-		name = fmt.Sprintf("%s (column %d)", name, c.index+1)
+		name = fmt.Sprintf("%s (column %d)", name, column+1)
 	}
 	taken[name] = true
 	return name

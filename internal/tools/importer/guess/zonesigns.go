@@ -28,7 +28,8 @@ var (
 		`daylight.?sav|(standard|daylight|summer|winter|local).?time|(sommer|winter|normal|orts|lokal)zeit|zeitumstell|(zomer|winter)tijd|` +
 		`(somm[ae]r|vinter|normal)tid|heure d.(été|hiver)|hor[aá]rio de|ora (legale|solare)|(time|clock).?(offset|shift|bias)|` +
 		`\bzona\W*[:=,]|aikavy|strefa|^\W*(offset|bias)\W*[1-9]\d{0,2}$|` +
-		`(^|[^\pL\d])[+-] ?(\d\d?:\d\d\b|[01]\d[03]0\b|\d\d?([.,]\d+)? ?(h|hrs?|hours?|std)\b)|\btime ?[+-] ?\d)`)
+		`(^|[^\pL\d])[+-] ?(\d\d?:\d\d\b|[01]\d[03]0\b|\d\d?([.,]\d+)? ?(h|hrs?|hours?|std)\b)|\btime ?[+-] ?\d|` +
+		`\btz[a-z]|ora locale|czas lokaln|местное время|[当本]地时间|北京时间)`)
 	// aboutTimes matches a title that speaks of times. It is plain only if plainWord knows all its words.
 	aboutTimes = regexp.MustCompile(`(?i)\b(times?|timestamps?|dates|clocks?|zeit(en|angaben|stempel|basis)?|uhr(zeit)?|heures?|horas?|tijd(en)?|tid)\b|` +
 		`时间|時間|時刻|время`)
@@ -42,6 +43,9 @@ var (
 	// wordSetting matches a setting whose value is a word or two, and placeKey the name of one that says where the data is from.
 	wordSetting = regexp.MustCompile(`^([^:=,]+)[:=,\s]*[:=,]\s*(\pL+(?: \pL+)?)$`)
 	placeKey    = regexp.MustCompile(`(?i)site|station|location|city|town|place|plant|farm|project|name|source|region|country|author|user|ort$|stadt|ville|ciudad`)
+
+	// hoursAhead matches a remark that ends in a signed number that could be an offset. Few other settings have a plus.
+	hoursAhead = regexp.MustCompile(`[:=,\s]\+(0?\d|1[0-4])$`)
 
 	placeWord   = regexp.MustCompile(`^(?i:` + zoneWords + `|` + placeWords + `|cat|eat|art|plus|minus|offset|zone)$`)
 	capitalZone = regexp.MustCompile(`\p{Ll}.*[ (\[]([A-Z]{1,4}T)\b|\p{Lu} ([ECMP]T)$`)
@@ -60,7 +64,8 @@ func titleMaySpeakOfZone(text string) bool {
 	}
 	text = timeIdiom.ReplaceAllString(text, " ")
 	isUnknown := func(word string) bool { return !timeWord.MatchString(word) && !plainWord.MatchString(word) }
-	return hasZoneSign(text) || aboutTimes.MatchString(spaced(text)) && (slices.ContainsFunc(wordsOf(text), isUnknown) || anyShift.MatchString(text))
+	return hasZoneSign(text) || hoursAhead.MatchString(text) || localWord.MatchString(strings.Join(wordsOf(text), " ")) ||
+		aboutTimes.MatchString(spaced(text)) && (slices.ContainsFunc(wordsOf(text), isUnknown) || anyShift.MatchString(text))
 }
 
 // headingMaySpeakOfZone reports whether a time's heading is more than a name.

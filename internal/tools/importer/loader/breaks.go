@@ -110,10 +110,12 @@ type breakWatch struct {
 
 	run   run           // the rows since the last data
 	doubt parse.Example // the first row that data follows and that is not accounted for
+	// retitled says that a title has come again with another value, as that of the next device does.
+	retitled bool
 }
 
 type run struct {
-	headedAgain                bool
+	headedAgain, retitled      bool
 	unknown, comment, headings parse.Example
 }
 
@@ -147,6 +149,7 @@ func (w *breakWatch) observeUntimed(r *timed) error {
 	case aboutZone.MatchString(about): // the mapping states the zone
 	case !r.IsComment(), w.captioned, w.subjects[about], !plainComment.MatchString(parse.DateOrClock.ReplaceAllString(text, "")):
 		w.run.unknown.KeepFirst(r.Line, text)
+		w.run.retitled = w.run.retitled || w.subjects[about]
 	case w.commented:
 		w.run.comment.KeepFirst(r.Line, text)
 	}
@@ -208,6 +211,7 @@ func (w *breakWatch) observe(r *reader.Row) error {
 		return r.Cell(c) != "" && strings.HasSuffix(" "+before.unknown.Text, " "+r.Cell(c))
 	}) {
 		w.doubt.KeepFirst(before.unknown.Line, before.unknown.Text)
+		w.retitled = w.retitled || before.retitled
 	}
 	return nil
 }
@@ -216,6 +220,10 @@ func (w *breakWatch) check() error {
 	if w.doubt.Line == 0 || w.SkipTagCheck {
 		return nil
 	}
-	return ask.For("--skip-tag-check", "", fmt.Errorf("%s %d has only %.60q, between rows of data, so the file may hold several devices or tables: give each a file of its own or "+
-		"name them in a column, or pass --skip-tag-check if they are one", w.file.Unit, w.doubt.Line, w.doubt.Text))
+	err := fmt.Errorf("%s %d has only %.60q, between rows of data, so the file may hold several devices or tables: give each a file of its own or "+
+		"name them in a column, or pass --skip-tag-check if they are one", w.file.Unit, w.doubt.Line, w.doubt.Text)
+	if w.retitled { // the flag would most likely merge devices, so it is no draft
+		return err
+	}
+	return ask.For("--skip-tag-check", "", err)
 }

@@ -119,6 +119,11 @@ func (d *dump) storedPolicy(c lineContext, all []string, stated LineOptions) (st
 	defaults := named
 	if defaults == nil {
 		defaults = bare
+		merged := slices.DeleteFunc(slices.Clone(all), func(policy string) bool { return !slices.Contains(bare, policy) })
+		if len(merged) > 1 && slices.ContainsFunc(d.contexts, func(other lineContext) bool { return other.database != c.database }) {
+			return "", fmt.Errorf("--default-policy fits %.300s in the database %q, though some may be meant for another: "+
+				"give it as DATABASE/POLICY", parse.QuoteAll(merged), c.database)
+		}
 	}
 	other := slices.IndexFunc(all, func(policy string) bool { return policy != series.DefaultPolicy })
 	switch {

@@ -107,6 +107,14 @@ func (t *Time) reading(s string) (at time.Time, zoned bool, name string, err err
 	return st.Instant(), st.Zoned, "", t.checkDate(&st, s)
 }
 
+// likelyOrder drafts the flag for an ambiguous date. Slashes with AM or PM are mostly American.
+func likelyOrder(stamp string) string {
+	if strings.Contains(stamp, "/") && (strings.Contains(stamp, "AM") || strings.Contains(stamp, "PM")) {
+		return "--month-first"
+	}
+	return "--day-first"
+}
+
 func (t *Time) checkDate(st *parse.Stamp, s string) error {
 	switch open := st.Swappable && t.DateOrder == ""; {
 	case st.Span && !t.SpanStart:
@@ -116,9 +124,9 @@ func (t *Time) checkDate(st *parse.Stamp, s string) error {
 		}
 		return Misfit{ask.For("--span-start", "", fmt.Errorf("holds two times, a start and an end: pass --span-start to store each row at its start%s", offset))}
 	case open && st.ShortYear:
-		return Misfit{ask.For("--day-first", "", errors.New("is ambiguous, because any of its numbers may be the year: pass --day-first or --month-first if the year is last, or else --time-format"))}
+		return Misfit{ask.For(likelyOrder(s), "", errors.New("is ambiguous, because any of its numbers may be the year: pass --day-first or --month-first if the year is last, or else --time-format"))}
 	case open && st.Day != st.Month:
-		return Misfit{ask.For("--day-first", "", errors.New("has a day/month order that is ambiguous, and nothing settles it: pass --day-first or --month-first"))}
+		return Misfit{ask.For(likelyOrder(s), "", errors.New("has a day/month order that is ambiguous, and nothing settles it: pass --day-first or --month-first"))}
 	case !st.Valid() && t.DateOrder == MonthFirst:
 		return Misfit{errors.New("does not have the month first: pass --day-first")}
 	case !st.Valid():
