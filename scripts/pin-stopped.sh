@@ -47,5 +47,5 @@ wait
 
 rm -rf "$out"
 mkdir -p "$out"
-(cd "$work" && find source standby store -type f -size +0 ! -name cluster.json ! -name node.log ! -path '*/node-?.log' 2>/dev/null || true) |
+(cd "$work" && { find source standby store -type f -size +0 ! -name cluster.json ! -name node.log ! -path '*/node-?.log' 2>/dev/null || true; }) |
   tar -C "$work" -cT - | tar -C "$out" -x

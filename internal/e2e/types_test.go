@@ -71,15 +71,16 @@ func TestAConditionOnTextThatIsNotStoredIsRefused(t *testing.T) {
 	s := newSite(t, 1)
 	s.postInflux(s.URLs()[0]+"/write?precision=s&db=plant&strings=skip",
 		"plc,node=N1 heat=60,quality=\"good\" 1\nplc,node=N1 heat=-999,quality=\"bad\" 2\nplc,node=N1 mode=\"RUN\" 2\n"+
-			"plc,node=N2,line=L1 flow=1 1\nlab,quality=good heat=20 1")
+			"plc,node=N2,line=L1 flow=1 1\nlab,grade=good heat=20 1")
 	cases := map[string]string{
 		`SELECT count(heat) FROM plc WHERE node != 'N2'`:                                 "[[0 2]]",
 		`SELECT count(heat) FROM plc WHERE line != 'L1'`:                                 "[[0 2]]",
 		`SELECT count(heat) FROM plc WHERE line = 'L1' OR node = 'N1'`:                   "[[0 2]]",
 		`SELECT count(heat) FROM plc WHERE nosuch::tag != 'x' AND other =~ /^.*$/`:       "[[0 2]]",
 		`SELECT count(heat) FROM plc, lab WHERE node = 'N1'`:                             "[[0 2]]",
-		`SELECT count(heat) FROM lab WHERE quality != 'bad'`:                             "[[0 1]]",
+		`SELECT count(heat) FROM lab WHERE grade != 'bad'`:                               "[[0 1]]",
 		`SELECT count(heat) FROM (SELECT heat, node::tag AS n FROM plc) WHERE n != 'N2'`: "[[0 2]]",
+		`SELECT count(heat) FROM plc, lab WHERE grade != 'bad'`:                          "[[0 1]][[0 2]]", // a tag of the database
 		`SELECT count(heat) FROM plc, lab WHERE quality != 'bad'`:                        `"quality" with text`,
 		`SELECT mean(heat) FROM (SELECT heat FROM plc WHERE quality != 'bad')`:           `"quality" with text`,
 		`SELECT mean(heat) FROM (SELECT * FROM plc) WHERE quality != 'bad'`:              `"quality" with text`,

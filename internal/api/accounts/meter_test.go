@@ -22,7 +22,7 @@ func (spentMeter) Take(_ context.Context, bytes int64) error {
 }
 
 func TestEveryReadDrawsOnItsMeter(t *testing.T) {
-	its, ctx := &link{tables: new(tables)}, t.Context()
+	its, ctx := &link{tables: new(tables)}, access.With(t.Context(), access.Unlimited)
 	boards, keys, trail := NewBoards(sched.Real, its), NewKeyring(sched.Real, its, nil), NewTrail(sched.Real)
 	must(boards.Save(ctx, "a", &Draft{Title: "a", View: []byte("1")}))
 	must(keys.Create(ctx, &access.Grant{Name: "ann", Admin: true}))
