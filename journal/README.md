@@ -94,6 +94,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [cost-of-writes](cost-of-writes.md) | What is left of a write's cost and wait |
 | [million-series](million-series.md) | A million live series in 4 GiB |
 | [rows-of-devices](rows-of-devices.md) | Heads of device rows |
+| [posts-in-doubt](posts-in-doubt.md) | A post is dropped only for a delete that is known to follow it and to name it |
 
 ## Backups
 
@@ -189,6 +190,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [states-on-the-page](states-on-the-page.md) | Timelines that hide no state; formulas, curves and bands; a simulated demo |
 | [holds-on-the-page](holds-on-the-page.md) | The page takes a stored hold, or asks for one |
 | [import-asks](import-asks.md) | Import asks with one command, and takes names and zones by rules |
+| [rename-checks](rename-checks.md) | A rename goes by logged cut-offs, records itself, and changes no held value |
 
 ## Testing and measuring
 
