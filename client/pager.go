@@ -198,6 +198,8 @@ func (p *pager) filter(matchers []string, formulas []Derived) Filter {
 	}
 	if p.inRange && len(formulas) == 0 {
 		f.Start, f.End = p.whole.Start, p.whole.End
+	} else {
+		f.Held = true
 	}
 	for _, d := range formulas {
 		f.Selectors, f.Type = append(f.Selectors, d.Devices), All

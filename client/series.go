@@ -82,6 +82,7 @@ type Filter struct {
 	Limit            int  // 0 for the node's default
 	Type             Type
 	Snapshot, Within string // as in a Scope
+	Held             bool   // also series whose points have all expired, while the last value still holds
 	After            string // in LabelValues, to go on from the last value of a truncated list
 }
 
@@ -91,6 +92,9 @@ func (f Filter) query() url.Values {
 		if value != "" {
 			q.Set(name, value)
 		}
+	}
+	if f.Held {
+		q.Set("held", "true")
 	}
 	if f.Limit != 0 {
 		q.Set("limit", strconv.Itoa(f.Limit))

@@ -201,6 +201,7 @@ paths:
         - {name: snapshot, in: query, schema: {type: string}}
         - {name: timeout, in: query, schema: {type: string, default: 5s}}
         - {name: within, in: query, description: A selector that the series must match too., schema: {type: string}}
+        - {name: held, in: query, description: Also series whose last value has outlasted its point., schema: {type: boolean, default: false}}
         - {name: after, in: query, description: "For a label's values, the last of a truncated list.", schema: {type: string}}
         - {name: type, in: query, schema: {type: string, enum: [number, text, all], default: all}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 10000}}

@@ -52,6 +52,10 @@ func parseLookup(r *http.Request, p *parsing) (scope *chart.Scope, limit int, er
 	if err := setKinds(scope, params.Get("type"), series.NumbersAndText); err != nil {
 		return nil, 0, err
 	}
+	scope.Spared, err = strconv.ParseBool(cmp.Or(params.Get("held"), "false"))
+	if err != nil {
+		return nil, 0, badField("held", "it must be true or false")
+	}
 	limit = defaultListed
 	if params.Has("limit") {
 		limit, err = strconv.Atoi(params.Get("limit"))

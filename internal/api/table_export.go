@@ -17,7 +17,7 @@ func (o *tableOptions) exportLayout(w *response, r *http.Request, querier Querie
 	lookup.Exact, lookup.Derived, lookup.After, lookup.Reduce = nil, nil, nil, chart.Reduction{DropName: true, Others: chart.BlankOthers}
 	for _, d := range scope.Derived {
 		lookup.Selectors, lookup.Start, lookup.Kinds = append(slices.Clip(lookup.Selectors), d.Devices), math.MinInt64, series.NumbersAndText
-		lookup.End = math.MaxInt64
+		lookup.End, lookup.Spared = math.MaxInt64, true
 	}
 	if len(lookup.Selectors) > 0 {
 		found, err := querier.List(r.Context(), &lookup, maxListed)

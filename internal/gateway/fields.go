@@ -14,7 +14,7 @@ import (
 // some series, those are only the fields of which such a series exists.
 func (gw *Gateway) Fields(ctx context.Context, scope *chart.Scope) (*chart.Fields, error) {
 	names := *scope
-	names.Reduce = chart.Reduction{Others: chart.DropOthers}
+	names.Reduce, names.Spared = chart.Reduction{Others: chart.DropOthers}, true
 	return serve(ctx, gw, &names, func(ctx context.Context, q *query) (*chart.Fields, error) {
 		q.class = listingClass
 		if err := q.admit(ctx); err != nil {

@@ -68,7 +68,7 @@ func (q *query) newLister(after series.Series, limit int) *lister {
 		q: q, limit: limit,
 		exact: wire.SortedSet(slices.DeleteFunc(slices.Clone(scope.Exact), func(s series.Series) bool { return !wire.IsAfter(s, after) })),
 		req: wire.ResolveRequest{
-			All: len(scope.Selectors)+len(scope.Exact) == 0, Selectors: scope.Selectors, After: after,
+			All: len(scope.Selectors)+len(scope.Exact) == 0, Selectors: scope.Selectors, After: after, Spared: scope.Spared,
 			Reduce: wire.Reduction{DropName: scope.Reduce.DropName, Keep: scope.Reduce.Keep, Others: uint8(scope.Reduce.Others), Types: scope.Reduce.Types},
 			Names:  min(limit, max(min(1024, spareNames/groups), min(limit, 1<<30)/groups/4*5)),
 		},

@@ -204,9 +204,8 @@ func (q *query) listBetween(ctx context.Context, selectors []string, first, last
 	limit int,
 ) (names []series.Series, err error) {
 	err = q.about(selectors, nil, first, last, func(sub *query) (err error) {
-		sub.scope.Kinds, sub.scope.Reduce = kinds, reduce
+		sub.scope.Kinds, sub.scope.Reduce, sub.scope.Spared = kinds, reduce, true
 		l := sub.newLister(series.Series{}, limit)
-		l.req.Spared = true
 		for err == nil && l.lacksNames() {
 			if err = l.round(ctx); l.kept > chart.BudgetBytes/2 {
 				return wire.TooManySeries(len(l.found) - 1)

@@ -18,3 +18,4 @@ mutant spared-restore backup/step.go 'len(p.spared) > 0' 'false' ./internal/sim/
 mutant spared-standby backup/spared.go 'Mirror: true' 'Mirror: false' ./internal/sim/promises -run AStandbyHoldsTheValues
 mutant spared-standby-due backup/spared.go 'err != nil || clock == 0' 'true' ./internal/sim/promises -run AStandbySparesWhatFellDue
 mutant spared-rename-due storage/leaders/spared.go 'Mirror: true, Clock: pick.Clock' 'Mirror: true' ./internal/sim/promises -run ARenameLeavesNoDue
+mutant spared-look-up api/lookup.go 'params.Get("held")' 'params.Get("kept")' ./internal/e2e -run LookUpsForHeldValues

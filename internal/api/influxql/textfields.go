@@ -221,7 +221,7 @@ func (s *session) onTextField(e ql.Expr, alone bool) ql.Expr {
 // refuseAbsentText fails for a condition on a field's text if the sources have none, as it may have been skipped.
 func (s *session) refuseAbsentText(ctx context.Context, sel selection) error {
 	names := slices.DeleteFunc(sel.Where.Fields(), func(name string) bool { return !series.IsText(name) || s.textFields[series.Field(name)] != nil })
-	sel.Start, sel.End = math.MinInt64, math.MaxInt64
+	sel.Start, sel.End, sel.Spared = math.MinInt64, math.MaxInt64, true
 	stored, err := s.FieldsAmong(ctx, sel.Selection, names)
 	for _, name := range names {
 		if err == nil && sel.from == nil && !slices.Contains(stored, name) {

@@ -2,6 +2,8 @@ package influxql
 
 import (
 	"context"
+	"maps"
+	"math"
 	"slices"
 
 	ql "github.com/influxdata/influxql"
@@ -27,7 +29,24 @@ func (s *session) integersIn(ctx context.Context, sel selection, where ql.Expr) 
 	if !hasOperator(where, ql.DIV, ql.MOD) {
 		return nil, nil
 	}
-	return s.integersAmong(ctx, sel, sel.Where.Fields())
+	var held []string
+	for _, o := range sel.Where.Operands {
+		if o.Previous {
+			held = append(held, o.Field)
+		}
+	}
+	others := slices.DeleteFunc(sel.Where.Fields(), func(name string) bool { return slices.Contains(held, name) })
+	integers, err := s.integersAmong(ctx, sel, others)
+	if err != nil || len(held) == 0 {
+		return integers, err
+	}
+	sel.Start, sel.Spared = math.MinInt64, true // a value that holds may come from any earlier time
+	heldIntegers, err := s.integersAmong(ctx, sel, held)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(heldIntegers, integers)
+	return heldIntegers, nil
 }
 
 // hasOperator reports whether one of some is under a node, or with none given any.

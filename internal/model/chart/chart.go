@@ -51,6 +51,7 @@ type Scope struct {
 	Snapshot   string          // a token, or "" for a fresh snapshot
 	Timeout    time.Duration
 	Reduce     Reduction    // of the selectors' matches, in a listing only
+	Spared     bool         // a listing counts the values that retention has spared as points
 	Client     string       // groups requests for fair queueing
 	After      *Place       // of an export: the last point of one that broke off
 	Types      bool         // an export ends each name with its series.Type.Mark

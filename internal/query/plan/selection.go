@@ -19,6 +19,7 @@ type Selection struct {
 	Where      Condition
 	Over       *Subquery // nil for the store
 	Unnamed    bool      // FROM names only that measurement
+	Spared     bool      // a listing counts the values that retention has spared as points
 }
 
 // FieldsAmong returns those of some names that are fields of the sources in the range.
@@ -86,7 +87,7 @@ func (s *Session) List(ctx context.Context, sel Selection, reduce chart.Reductio
 	if sel.Over != nil {
 		return sel.Over.list(ctx, scope, reduce)
 	}
-	scope.Reduce, scope.Kinds = reduce, series.NumbersAndText
+	scope.Reduce, scope.Kinds, scope.Spared = reduce, series.NumbersAndText, sel.Spared
 	found, err := s.store.names(ctx, scope, MaxListed+1)
 	if len(found) > MaxListed {
 		return nil, refuse("over %d rows match: narrow the statement with FROM or WHERE", MaxListed)

@@ -163,9 +163,19 @@ function encode(question: object): string {
 export type Kind = "number" | "text" | "all";
 
 /** The series that match any selector, or all series if there is none. */
-export async function fetchSeries(selectors: string[], limit: number, signal: AbortSignal, kind: Kind = "number") {
+export const fetchSeries = (selectors: string[], limit: number, signal: AbortSignal, kind: Kind = "number") =>
+  listSeries(selectors, kind, signal, [["limit", String(limit)]]);
+
+/** The same, with those whose last value has outlasted its point. States and formulas count them. */
+export const fetchHeldSeries = (selectors: string[], limit: number, signal: AbortSignal, kind: Kind = "all") =>
+  listSeries(selectors, kind, signal, [
+    ["limit", String(limit)],
+    ["held", "true"],
+  ]);
+
+async function listSeries(selectors: string[], kind: Kind, signal: AbortSignal, more: string[][]) {
   type Listing = { series: { name: string; labels: Record<string, string> }[]; truncated: boolean };
-  const listing = await lookUp<Listing>("series", selectors, kind, signal, [["limit", String(limit)]]);
+  const listing = await lookUp<Listing>("series", selectors, kind, signal, more);
   const series = listing.series.map((s): Series => ({ name: s.name, labels: new Map(Object.entries(s.labels)) }));
   return { series, truncated: listing.truncated };
 }

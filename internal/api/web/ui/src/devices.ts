@@ -1,5 +1,5 @@
 // The devices of a formula. Several of a panel's selectors may pick the same one, which must get only one line.
-import { fetchSeries } from "./api";
+import { fetchHeldSeries } from "./api";
 import { orAll } from "./formulas";
 import { labelMatchers, matcher, splitSelectors } from "./series";
 import { allWith, NAME } from "./words";
@@ -11,7 +11,7 @@ export async function distinctDevices(text: string, signal: AbortSignal): Promis
   const selectors = [...new Set(splitSelectors(text))].map(orAll);
   if (selectors.length < 2) return selectors;
   const listings = selectors.map(async (selector) => {
-    const { series } = await fetchSeries([selector], MOST_SERIES, signal, "all");
+    const { series } = await fetchHeldSeries([selector], MOST_SERIES, signal);
     return { selector, devices: new Map(series.map((one) => [labelMatchers(one).join(), one])) };
   });
   const picks = (await Promise.all(listings)).sort((a, b) => b.devices.size - a.devices.size);

@@ -1,5 +1,5 @@
 // The states of series over a range, and which of them each column of pixels shows.
-import { type Answer, fetchSeries, fetchTable, refusedAs } from "./api";
+import { type Answer, fetchHeldSeries, fetchTable, refusedAs } from "./api";
 import { dateOf, now } from "./clock";
 import { formatValue } from "./csv";
 import { type Series, selectorOf } from "./series";
@@ -42,7 +42,7 @@ export async function fetchTimelines(
   signal: AbortSignal,
 ): Promise<Timeline[]> {
   // A series in which nothing holds is not among the states, and must not just vanish.
-  const listing = await fetchSeries(series, 2 * MOST_TIMELINES, signal, "all");
+  const listing = await fetchHeldSeries(series, 2 * MOST_TIMELINES, signal);
   const listed = listing.series.map((one): Timeline => ({ ...one, spans: [] }));
   // A request has one hold for all its series.
   const holds = new Set(listed.length > 0 ? listed.map(({ name }) => holdOf(name)) : [undefined]);

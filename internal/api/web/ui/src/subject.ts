@@ -1,5 +1,5 @@
 // What a panel's selectors and options stand for in a request, and whether a hold that nobody has given matters there.
-import { fetchSeries, fetchTable, type Question, rangeAsked, refusedAs, wholeOf } from "./api";
+import { fetchHeldSeries, fetchTable, type Question, rangeAsked, refusedAs, wholeOf } from "./api";
 import { binsFor } from "./curve";
 import { distinctDevices } from "./devices";
 import type { StoredFields } from "./fields";
@@ -67,7 +67,7 @@ async function boundFields(options: Options, signal: AbortSignal): Promise<Map<s
   const pairs = [...bindingsOf(options)].map(async ([name, selector]): Promise<[string, string]> => {
     const written = /^[\w:]+/.exec(selector)?.[0];
     if (written) return [name, written];
-    const [one] = (await fetchSeries([selector], 1, signal, "all")).series;
+    const [one] = (await fetchHeldSeries([selector], 1, signal)).series;
     return [name, one?.name ?? name];
   });
   return new Map(await Promise.all(pairs));
@@ -85,7 +85,7 @@ async function weigh(doubted: Hold[], subjectWith: (instants: Hold[]) => Subject
 }
 
 async function countPoints({ series, bins, hold }: Subject, when: Moment, signal: AbortSignal) {
-  const request = { series, ...when, bins: bins && wholeOf(bins), hold, by: [], functions: ["count"] };
+  const request = { series, ...when, bins: bins && wholeOf(bins), hold, by: [], type: "number", functions: ["count"] };
   const { rows, snapshot, headers } = await fetchTable<{ count: number[] }>("aggregate", request, signal);
   const count = rows.flatMap((row) => row.count).reduce((a, b) => a + b, 0);
   return { count, moment: { ...rangeAsked(when, headers), snapshot } };

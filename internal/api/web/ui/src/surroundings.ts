@@ -1,5 +1,5 @@
 // What is asked for after a chart, at its snapshot, and shown together with it.
-import { type Answer, fetchSeries, type Kind } from "./api";
+import { type Answer, fetchHeldSeries, fetchSeries } from "./api";
 import { type Band, fetchBand } from "./band";
 import { type Edges, fetchEdges } from "./edges";
 import type { StoredFields } from "./fields";
@@ -78,11 +78,12 @@ async function timelinesFor(
   signal: AbortSignal,
 ) {
   const own = options.formula ? [] : splitSelectors(text);
-  const has = async (one: string, kind: Kind) => (await fetchSeries([one], 1, signal, kind)).series.length > 0;
+  const hasText = async (one: string) => (await fetchHeldSeries([one], 1, signal, "text")).series.length > 0;
+  const hasNumbers = async (one: string) => (await fetchSeries([one], 1, signal)).series.length > 0;
   // The usual selector has plainly given a line, and costs no look-up.
   const drawn = (one: string) => answer.lines.some(({ name }) => own.length === 1 || /^\w+/.exec(one)?.[0] === name);
   const isText = await Promise.all(
-    own.map(async (one) => !drawn(one) && (await has(one, "text")) && !(await has(one, "number"))),
+    own.map(async (one) => !drawn(one) && (await hasText(one)) && !(await hasNumbers(one))),
   );
   const selectors = [...splitSelectors(options.states ?? ""), ...own.filter((_, i) => isText[i])];
   if (selectors.length === 0) return { timelines: [] };

@@ -165,3 +165,10 @@ pageTest("a formula fails if the holds cannot be read, but not on a node that ha
   refusal = { status: 404, json: { code: "not_found" } };
   await page.locator(".panel[data-state=ready]").nth(1).waitFor();
 });
+
+pageTest("a curve does not ask about its field's text, which it never draws", async (page) => {
+  await write(cluster, [...steady("worded"), at(10.5, 'power="Bad"', "worded")]);
+  await visit(page, link({ panel: 'power{turbine="worded"}', against: "wind" }));
+  await cost(page);
+  assert.ok(await page.locator(".question").isHidden());
+});
