@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
 func TestAHeldValueOutlastsItsPoint(t *testing.T) {
@@ -68,4 +71,19 @@ m,mast=M1 wind=7 %[4]d`, ago(110), ago(100), ago(95), ago(1)))
 	s.shardline("field", "set", "rated", "--hold", "200d", "--yes")
 	s.await("the end of a dead device's value", time.Minute, func() bool { return strings.Contains(states(`rated{turbine="T2"}`), none) })
 	s.wantText(states(`rated{turbine="T01"}`), `"v":[3000]`)
+}
+
+func TestAConditionalFormulaHoldsAfterItsPointHasExpired(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	ago := func(days int) int64 { return now.AddDate(0, 0, -days).UnixNano() }
+	s.write(fmt.Sprintf("m running=1 %d\nm cap=5 %d\nm running=1 %d\nm power=1 %d", ago(110), ago(100), ago(90), ago(1)))
+	const request = `{"series": [{"name": "f", "expr": "cap", "where": "running = 1", "devices": "{}"}], "start": "now-1d", "end": "now"}`
+	s.wantText(s.answerTo("/api/v1/states", request), `"v":[5]`)
+	s.shardline("admin", "retention", "--keep", "30d", "--yes")
+	var broken error
+	if answer := s.answerTo("/api/v1/states", request); !strings.Contains(answer, `"v":[5]`) {
+		broken = errors.New(strings.TrimSpace(answer))
+	}
+	knownbug.Expect(t, "expiry_ends_a_conditional_formula", broken, `200 .*"series":\[\]\}`)
 }
