@@ -17,3 +17,4 @@ mutant lines-before-rise gateway/fold_devices.go 'if p.Uncut && p.DrawsLines() &
 mutant group-by-all query/plan/group.go 'seen && other != value {' 'seen && other != value && false {' ./internal/api/influxql -run GroupingByAllTags
 mutant tag-elsewhere api/influxql/texts.go 'if len(found) == 0 {' 'if len(found) >= 0 {' ./internal/e2e -run AnAdHocFilter
 mutant count-masks storage/state/count.go 'if holes.Masked() {' 'if false {' ./internal/storage/state -run Model
+mutant lines-enders-generation query/worker/fold_home.go 'sel.Generation = h.at.Generation' 'sel.Generation = 0' ./internal/sim/promises -run AfterDevicesHaveMoved

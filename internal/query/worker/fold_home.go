@@ -40,7 +40,8 @@ type homeFold struct {
 }
 
 func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
-	w, h := t.worker, &homeFold{foldTask: t, at: wire.GroupAsk{Group: ask.Group, Index: ask.Index}, batches: batcher{plan: t.plan}}
+	w, h := t.worker, &homeFold{foldTask: t, batches: batcher{plan: t.plan}}
+	h.at = wire.GroupAsk{Group: ask.Group, Index: ask.Index, Generation: ask.Generation}
 	sel := home.Selection{
 		Selectors: t.selectors, First: t.spec.Start, Last: t.spec.Last(), Exact: ask.Exact, Layout: ask.Layout, MaxSeries: wire.MaxAggregateSeries,
 		Generation: ask.Generation, Kinds: (*series.Kinds)(&t.Kinds),
@@ -143,6 +144,9 @@ const viewsAtOnce = 128
 func (h *homeFold) readViews(members []member) error {
 	sel := home.Selection{IDs: h.ids[:0], First: h.spec.Start, Last: h.spec.Last(), Layout: h.quote.Layout, KeepSealed: h.KeepSealed, Arena: &h.arena}
 	sel.OnlyLast = h.plan.Stored() && h.plan.Single() && h.plan.Functions == chart.SetOf(chart.Last)
+	if h.plan.CutsLines() { // enders go by name, so the group must know which devices the snapshot gives it
+		sel.Generation = h.at.Generation
+	}
 	for _, m := range members {
 		sel.IDs = append(sel.IDs, m.id)
 		if h.plan.CutsLines() {

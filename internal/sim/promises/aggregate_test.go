@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -26,8 +27,8 @@ func (r *rig) checkAggregates(m *sim.Machine, token string, raw []chart.Line) {
 	r.checkAggregate(m, req, raw)
 }
 
-// checkFold holds a fold to that of the raw points in one place, and reports whether it got one. Selectors must match all of them.
-func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.Line) bool {
+// checkFold holds a fold to that of the raw points in one place, or says why it got none. Selectors must match all of them.
+func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.Line) error {
 	var all, whole []fold.Series
 	var fields, labels []string
 	value := 0.0
@@ -41,7 +42,7 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 		}
 	}
 	if len(all) == 0 {
-		return false
+		return errors.New("the range has no point to fold")
 	}
 	for label := range series.Labels(all[0].Device) {
 		labels = append(labels, label)
@@ -52,12 +53,15 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 	if cluster.Is(err, cluster.BadRequest) { // its series are not known to be separate devices, so they are compared alone
 		r.Counts["folds refused"]++
 		req.Apart, req.By = true, nil
-		return r.compareFold(m, req, whole) == nil
+		return r.compareFold(m, req, whole)
 	}
 	if err == nil {
 		r.Counts["folds checked"]++
+		if awkward.IsMergedTotal(req.Spec) {
+			r.Counts["merged totals checked"]++
+		}
 	}
-	return err == nil
+	return err
 }
 
 // compareFold fails the run at a wrong answer or a wrong refusal, and returns the request's error.

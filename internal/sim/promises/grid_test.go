@@ -77,7 +77,7 @@ func (r *rig) checkGrid(m *sim.Machine) error {
 	of.Snapshot, of.Selectors, of.Exact, of.Functions = raw.token, nil, r.ledger.series, chart.AllFunctions
 	of.Every = int64(time.Minute) * []int64{0, 5, 10, 60}[w.Rand.IntN(4)]
 	r.checkAggregate(m, of, raw.lines)
-	r.checkFold(m, of, raw.lines)
+	_ = r.checkFold(m, of, raw.lines)
 	return nil
 }
 

@@ -42,7 +42,7 @@ func TestNeighbouringOffloadedSeriesShareTheirRequests(t *testing.T) {
 					return err == nil && slices.EqualFunc(lines, r.expected(req, raw), sameLine)
 				})
 			}
-			cold("a fold", func() bool { return r.checkFold(r.Any(), chart.AggregateRequest{Scope: scope}, raw) })
+			cold("a fold", func() bool { return r.checkFold(r.Any(), chart.AggregateRequest{Scope: scope}, raw) == nil })
 		})
 	}, 1, 2)
 }

@@ -89,12 +89,16 @@ func WithinBudget(spec fold.Spec, all []fold.Series, start, end int64) fold.Spec
 	return spec
 }
 
+// IsMergedTotal reports whether a fold adds up series in a way that needs them to be separate devices.
+func IsMergedTotal(spec fold.Spec) bool {
+	return !spec.Apart && slices.ContainsFunc(spec.Reducers, func(r fold.Reducer) bool {
+		return r.Op == fold.Integral || r.Op == fold.Increase || r.Op == "time_weighted_mean"
+	})
+}
+
 // IsRefused reports whether the labels that name devices forbid a fold of a range. all has every series of its names.
 func IsRefused(spec fold.Spec, labels []string, all []fold.Series, start, end int64) bool {
-	isTotal := func(r fold.Reducer) bool {
-		return r.Op == fold.Integral || r.Op == fold.Increase || r.Op == "time_weighted_mean"
-	}
-	if spec.Apart || !slices.ContainsFunc(spec.Reducers, isTotal) {
+	if !IsMergedTotal(spec) {
 		return false
 	}
 	groupOf := chart.Reduction{Keep: spec.By, Others: chart.DropOthers}.Reducer()
