@@ -14,11 +14,16 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sim"
 )
 
+// storeHold closes its connection once it gives up, as a command does. A node that was paused sees that when it wakes.
 func (r *rig) storeHold(m *sim.Machine, field, hold string) error {
+	left := false
+	defer func() { left = true }()
 	return r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error {
+		ctx = control.OnBehalf(ctx, func() bool { return left })
 		_, err := n.ChangeFields(ctx, admin.FieldChanges{Fields: []admin.FieldChange{{Name: field, Hold: &hold}}})
 		return err
 	})
@@ -57,7 +62,9 @@ func (r *rig) requireHolds(snapshot string, want map[string]int64) (token string
 // were confirmed before it, and its token must give the same ever after.
 func TestMetadataIsPartOfASnapshot(t *testing.T) {
 	t.Parallel()
-	totals := sim.Seeds(t, 8, func(seed uint64) sim.Result { return simulate(seed, []int{3, 5}, changeMetadataUnderFaults) })
+	run := func(seed uint64) sim.Result { return simulate(seed, []int{3, 5}, changeMetadataUnderFaults) }
+	sim.Replay(t, run, 40001) // a change waits in a paused node until a later one has been confirmed
+	totals := sim.Seeds(t, 8, run)
 	if totals["earlier revisions read"] == 0 {
 		t.Error("the simulation no longer reads an earlier revision")
 	}
