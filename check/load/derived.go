@@ -1,7 +1,9 @@
 package load
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"github.com/shardline/shardline/check/history"
@@ -11,27 +13,46 @@ import (
 )
 
 // askDerived asks something about formulas, held values or bins at a snapshot, and judges the answer by the raw points that
-// a selector has there.
-func (l *Load) askDerived(selector, snapshot string, raw []chart.Line) {
+// a selector has there. If its series are aging, it first asks which values have outlasted their points.
+func (l *Load) askDerived(selector, snapshot string, raw []chart.Line, aging bool) {
 	q, ok := derived.New(newRand(), selector, raw)
 	if !ok || !l.client.Grid.Load() {
 		return
 	}
+	var wrong error
+	if aging {
+		wrong = q.LearnSpared(raw, history.Horizon, func(probe *derived.Question) (states derived.Answer, err error) {
+			err = errors.New("no states came")
+			l.sendDerived(probe, snapshot, func(got derived.Answer) error {
+				states, err = got, nil
+				return nil
+			})
+			return states, err
+		})
+		if wrong != nil && !errors.Is(wrong, derived.ErrWrongSpared) {
+			return
+		}
+	}
+	l.sendDerived(q, snapshot, func(got derived.Answer) error { return cmp.Or(wrong, q.Judge(got, raw)) })
+}
+
+// sendDerived records a request, with what judge says of its answer if one comes.
+func (l *Load) sendDerived(q *derived.Question, snapshot string, judge func(derived.Answer) error) {
 	path, request := q.HTTP(snapshot)
 	body, err := json.Marshal(request)
 	must(err)
 	op := &history.Op{Question: history.Question{Kind: history.Derived, Method: string(q.Kind)}, At: snapshot}
-	judge := sheetDecoder(func(op *history.Op, _ reply, body []byte) error {
+	accept := sheetDecoder(func(op *history.Op, _ reply, body []byte) error {
 		got, err := decodeDerived(q.Kind, body)
 		if err != nil {
 			return err
 		}
-		if err := q.Judge(got, raw); err != nil {
+		if err := judge(got); err != nil {
 			op.Disagrees = err.Error()
 		}
 		return nil
 	})
-	l.client.send(l.client.pick(), judge, op, path, http.Header{"Content-Type": {"application/json"}}, body)
+	l.client.send(l.client.pick(), accept, op, path, http.Header{"Content-Type": {"application/json"}}, body)
 }
 
 func decodeDerived(kind derived.Kind, body []byte) (derived.Answer, error) {

@@ -55,7 +55,7 @@ func (l *Load) look(ctx context.Context, b *board) {
 	for range 3 {
 		if whole := again(b.whole()); whole.Status == http.StatusOK {
 			if whole.Whole() && rand.IntN(4) == 0 {
-				l.askDerived(b.selector(), first.Snapshot, b.rawLines(whole))
+				l.askDerived(b.selector(), first.Snapshot, b.rawLines(whole), history.Aging(b.id))
 			}
 			break
 		}

@@ -239,7 +239,7 @@ func (l *Load) lookAtSheet(ctx context.Context, s *edited, pause time.Duration) 
 	}
 	body = map[string]any{"series": req.Selectors, "start": int64(math.MinInt64), "snapshot": drawn.Snapshot}
 	var raw []chart.Line
-	defer func() { l.askDerived(s.Selector(), drawn.Snapshot, raw) }()
+	defer func() { l.askDerived(s.Selector(), drawn.Snapshot, raw, false) }()
 	return l.askSheet(s, export, "/api/v1/export", body, func(op *history.Op, _ reply, body []byte) (err error) {
 		if raw, err = exportedLines(body); err != nil {
 			return err

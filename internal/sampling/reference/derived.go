@@ -18,6 +18,18 @@ type Signal struct {
 	V []float64
 	// Stops has the ascending times at which no value may hold.
 	Stops []int64
+	// Expired has those of T whose values hold, but are no points.
+	Expired []int64
+}
+
+// Points returns the series without what has expired.
+func (s Signal) Points() (kept Signal) {
+	for i, t := range s.T {
+		if !slices.Contains(s.Expired, t) {
+			kept.T, kept.V = append(kept.T, t), append(kept.V, s.V[i])
+		}
+	}
+	return kept
 }
 
 // At returns the value that holds at a time. A hold of zero is no limit.
@@ -59,16 +71,20 @@ func (f Formula) Derive(inputs ...Signal) (out Signal) {
 	slices.Sort(times)
 	values := make([]float64, len(inputs))
 	for _, t := range slices.Compact(times) {
-		allHold, named := true, false
+		allHold, named, kept := true, false, false
 		for i, in := range inputs {
 			v, holds := in.At(t, cmp.Or(f.Holds[i], f.Hold))
 			_, has := slices.BinarySearch(in.T, t)
 			values[i], allHold, named = v, allHold && holds, named || has && i < f.Named
+			kept = kept || has && i < f.Named && !slices.Contains(in.Expired, t)
 		}
 		if !allHold || f.Where != nil && !f.Where(values) {
 			out.Stops = append(out.Stops, t)
 		} else if v := f.Expr(values); named && !math.IsNaN(v) && !math.IsInf(v, 0) {
 			out.T, out.V = append(out.T, t), append(out.V, v)
+			if !kept {
+				out.Expired = append(out.Expired, t)
+			}
 		}
 	}
 	return out
@@ -107,7 +123,8 @@ type HeldWindow struct {
 func (s Signal) HeldWindows(start, end, every, hold int64) (windows []HeldWindow) {
 	var area, span *big.Rat
 	var unheld []chart.Window
-	points := Aggregate(s.T, s.V, start, end, every)
+	kept := s.Points()
+	points := Aggregate(kept.T, kept.V, start, end, every)
 	for _, state := range s.States(start, end, hold, 0) {
 		for from := state.Start; from < state.End; {
 			first, to := start, state.End

@@ -155,7 +155,7 @@ func (q *Question) Judge(got Answer, raw []chart.Line) error {
 }
 
 func (q *Question) want(raw []chart.Line) Answer {
-	want, all, devices := Answer{}, signalsOf(raw), map[series.Device]bool{}
+	want, all, devices := Answer{}, q.signals(raw), map[series.Device]bool{}
 	for name := range all {
 		devices[name.Device] = true
 	}
@@ -214,6 +214,7 @@ func (q *Question) derive(all signals, fields []series.Series) reference.Signal 
 }
 
 func (q *Question) addWanted(want Answer, name series.Series, s, binsOf reference.Signal, hold int64) {
+	held, s := s, s.Points()
 	switch q.Kind {
 	case Chart:
 		g, l := q.chart(chart.Scope{}).Drawn(), chart.Line{Series: name}
@@ -240,7 +241,7 @@ func (q *Question) addWanted(want Answer, name series.Series, s, binsOf referenc
 			want.addWindow(name, "bin", q.functions(), &w)
 		}
 	default:
-		q.addHeld(want, name, s, hold)
+		q.addHeld(want, name, held, hold)
 	}
 }
 

@@ -103,6 +103,8 @@ type Question struct {
 	Width                  float64 // of the bins of Fields[2]
 	// A question of the kind Held may also ask for the Coverage, or for only that of all its devices Merged.
 	Coverage, Merged bool
+
+	Spared map[series.Series]chart.Point // see LearnSpared
 }
 
 const derivedName = "made"

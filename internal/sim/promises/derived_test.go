@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -13,13 +14,14 @@ import (
 	"github.com/shardline/shardline/internal/sim/derived"
 )
 
-// Formulas, held values and bins are those of their snapshot's raw points, whatever is sealed, merged, split or lost meanwhile.
+// Formulas, held values and bins are those of their snapshot's raw points and spared values, whatever is sealed, merged, split or lost meanwhile.
 func TestDerivedSeriesUnderFaults(t *testing.T) {
 	t.Parallel()
 	const quick = 8
 	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result {
 		return simulate(seed|seed%2*growing, []int{1, 3, 4, 6}, func(r *rig) {
 			w, op := r.World, operator{rig: r}
+			r.stored = map[point]bool{}
 			r.every(300*time.Millisecond, func() { _ = r.store(r.someSeries(), -w.Between(0, history), w.Between(10*time.Second, time.Minute), 0) })
 			r.every(3*time.Second, op.disturb)
 			for range 3 {
@@ -33,6 +35,9 @@ func TestDerivedSeriesUnderFaults(t *testing.T) {
 			}
 		})
 	})
+	if totals["seeds"] >= quick && totals["answers beside spared values"] == 0 {
+		t.Error("the simulation no longer reaches a spared value")
+	}
 	for _, kind := range derived.Kinds {
 		if totals["seeds"] >= quick && totals[string(kind)+" checked"] == 0 {
 			t.Errorf("the simulation no longer reaches any %s", kind)
@@ -50,20 +55,45 @@ func (r *rig) deriveFromSnapshot(pause time.Duration) error {
 		if !ok {
 			break
 		}
-		err = r.on(r.Any(), 2*requestLimit, func(ctx context.Context, n *node.Node) error {
-			got, err := q.Ask(ctx, n.Query, token, requestLimit)
+		err = r.checkDerived(q, token, raw)
+	}
+	return err
+}
+
+func (r *rig) checkDerived(q *derived.Question, token string, raw []chart.Line) error {
+	ask := func(q *derived.Question) (got derived.Answer, _ error) {
+		err := r.on(r.Any(), 2*requestLimit, func(ctx context.Context, n *node.Node) (err error) {
+			got, err = q.Ask(ctx, n.Query, token, requestLimit)
 			if cluster.Is(err, cluster.BadRequest) || cluster.Is(err, cluster.OverBudget) {
 				r.World.Failf("%+v was refused: %v", q, err)
 			}
-			if err != nil {
-				return err
-			}
-			if err := q.Judge(got, raw); err != nil {
-				r.World.Failf("%v", err)
-			}
-			r.Counts[string(q.Kind)+" checked"]++
-			return nil
+			return err
 		})
+		return got, err
 	}
-	return err
+	if r.ruleSent {
+		switch err := q.LearnSpared(raw, math.MaxInt64, ask); {
+		case errors.Is(err, derived.ErrWrongSpared):
+			r.World.Failf("%v", err)
+		case errors.Is(err, derived.ErrSparedZero):
+			return nil
+		case err != nil:
+			return err
+		}
+	}
+	for s, p := range q.Spared {
+		if s.Device != device(0) || !r.stored[point{key{s, p.T}, p.V}] {
+			r.World.Failf("%v spares %v, which was never sent or has no rule", s, p)
+		}
+	}
+	got, err := ask(q)
+	if err != nil {
+		return err
+	}
+	if err := q.Judge(got, raw); err != nil {
+		r.World.Failf("%v", err)
+	}
+	r.Counts[string(q.Kind)+" checked"]++
+	r.Counts["answers beside spared values"] += min(1, len(q.Spared))
+	return nil
 }

@@ -67,6 +67,9 @@ func (r *rig) store(s series.Series, from, step, to time.Duration) error {
 	for at := from; at < to; at += step {
 		t, v = append(t, sim.Epoch.Add(at).UnixNano()), append(v, math.Round(r.World.Rand.NormFloat64()*1e3)/100)
 	}
+	for i := 0; r.stored != nil && i < len(t); i++ {
+		r.stored[point{key{s, t[i]}, v[i]}] = true
+	}
 	builder.AddColumn(s.Device, s.Name, t, v, 0)
 	parts := builder.Split(len(r.topologies[0].Groups))
 	return r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
@@ -91,6 +94,7 @@ func (op *operator) disturb() {
 		})
 	case 6:
 		rule := admin.RetentionRule{Selector: `{turbine="T0"}`, Keep: w.Between(history/4, history)}
+		op.ruleSent = true
 		_ = op.do("retention rules", func(ctx context.Context, n *node.Node) error {
 			_, err := n.ChangeRetention(ctx, admin.RetentionChange{RetentionRule: rule})
 			return err
