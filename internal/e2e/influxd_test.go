@@ -192,7 +192,12 @@ func compareWithInfluxd(t *testing.T, statements int, odd []string, random func(
 		}
 		want, theirRefusal := ask(theirs, statement)
 		nullForLackingTags(statement, want)
-		passOnEmptyWindows(statement, got, want)
+		if sums := passOnEmptyWindows(statement, got, want); sums != nil {
+			whole, _ := ask(theirs, windowClauses.ReplaceAllString(statement, ""))
+			if difference := differs(sums, columnSums(whole)); difference != "" {
+				t.Errorf("%s\n\tadds up to %s", statement, difference)
+			}
+		}
 		if mend != nil {
 			want = mend(statement, got, want)
 		}

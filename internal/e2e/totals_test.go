@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -162,11 +164,13 @@ func TestInfluxDBsIntegralCountsWhatWasLeftOut(t *testing.T) {
 }
 
 // passOnEmptyWindows takes a listed difference out of our integrals by time(). InfluxDB gives the area of a window with no
-// points to the next that has some, and drops it if the last point lies on that one's start.
-func passOnEmptyWindows(statement string, got, want []influxTable) {
+// points to the next that has some, and drops it if the last point lies on that one's start. If some of our area is so left
+// over, it returns the sums of our columns, which must still be InfluxDB's integrals without windows.
+func passOnEmptyWindows(statement string, got, want []influxTable) []influxTable {
 	if !strings.Contains(statement, "integral(") || !strings.Contains(statement, "GROUP BY time(") || len(got) != len(want) {
-		return
+		return nil
 	}
+	sums, leftOver := columnSums(got), false
 	for i, table := range got {
 		rest, owed := table.Values, make([]float64, len(table.Columns))
 		got[i].Values = nil
@@ -185,8 +189,34 @@ func passOnEmptyWindows(statement string, got, want []influxTable) {
 				}
 			}
 		}
+		leftOver = leftOver || len(rest) > 0 || slices.ContainsFunc(owed, func(area float64) bool { return area != 0 })
 	}
+	if !leftOver {
+		return nil
+	}
+	return sums
 }
+
+// columnSums gives each table one row, which has no time. It sorts the tables, as InfluxDB sends its integrals in any order.
+func columnSums(tables []influxTable) []influxTable {
+	sums := slices.Clone(tables)
+	for i, table := range tables {
+		sum := make([]any, len(table.Columns))
+		for _, row := range table.Values {
+			for k, cell := range row {
+				if v, isNumber := cell.(float64); isNumber {
+					before, _ := sum[k].(float64)
+					sum[k] = before + v
+				}
+			}
+		}
+		sums[i].Values = [][]any{sum}
+	}
+	slices.SortFunc(sums, func(a, b influxTable) int { return strings.Compare(fmt.Sprint(a.Tags), fmt.Sprint(b.Tags)) })
+	return sums
+}
+
+var windowClauses = regexp.MustCompile(`time\([^)]*\), | fill\(\w+\)`)
 
 // settle returns a row with what is owed to each column in which InfluxDB's has an area.
 func settle(row, theirs []any, owed []float64) []any {

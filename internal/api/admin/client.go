@@ -95,6 +95,9 @@ func (c *Client) open(ctx context.Context, method, path string, in any) (io.Read
 		e.Message = fmt.Sprintf("%s to %.200q: give the node's own address as its URL", resp.Status, elsewhere)
 	} else if json.Unmarshal(data, e) != nil || e.Message == "" {
 		e.Message = fmt.Sprintf("%s: %s", resp.Status, bytes.TrimSpace(data))
+		if resp.StatusCode == http.StatusNotFound { // the route is unknown, as a node's own errors are JSON
+			e.Message += ": check the URL, or finish the upgrade if this node runs an earlier release"
+		}
 	}
 	return nil, e
 }
