@@ -198,6 +198,14 @@ export function fetchValues(
   ]);
 }
 
+/** The first names of fields, with those whose last value has outlasted its point. */
+export function fetchHeldNames(selectors: string[], limit: number, signal: AbortSignal, kind: Kind) {
+  return lookUp<{ values: string[]; truncated: boolean }>("labels/__name__/values", selectors, kind, signal, [
+    ["limit", String(limit)],
+    ["held", "true"],
+  ]);
+}
+
 /** Sets the clock before any answer has. If the node does not answer, the next request says so. */
 export async function fetchClock(): Promise<void> {
   const response = await fetch("ping", { signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => undefined);

@@ -1,10 +1,10 @@
 // A panel's formula as the items of a request, and where a mistake in it lies.
-import { type Derived, fetchChart, fetchValues, type Kind, Refusal } from "./api";
+import { type Derived, fetchChart, fetchHeldNames, type Kind, Refusal } from "./api";
 import { QUOTED, splitSelectors } from "./series";
 import { unquoted } from "./titles";
 import { matchersOnLabels } from "./variables";
 import type { Options } from "./view";
-import { allWith, NAME } from "./words";
+import { allWith } from "./words";
 
 const MOST_FIELDS = 10_000;
 
@@ -94,7 +94,7 @@ export function located(error: unknown, options: Options): unknown {
 /** The names of the fields of the devices that some selectors pick. */
 export function fetchFields(text: string, kind: Kind, signal: AbortSignal) {
   const devices = splitSelectors(text).map((selector) => allWith(matchersOnLabels(selector)));
-  return fetchValues(NAME, devices, MOST_FIELDS, signal, kind);
+  return fetchHeldNames(devices, MOST_FIELDS, signal, kind);
 }
 
 /** Texts, patterns, numbers, functions and keywords, which are passed over, and then names. */

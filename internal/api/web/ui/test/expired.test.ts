@@ -43,3 +43,9 @@ pageTest("a name of With keeps its field's hold", async (page) => {
   await visit(page, link({ panel: "power", formula: "power / h", with: 'h = {mast="M1"}' }));
   assert.match(await cost(page), /· 10 raw/);
 });
+
+pageTest("a formula with no points does not take such a field for misspelt", async (page) => {
+  await page.goto(`/#${link({ panel: "power", formula: "power / rated", where: "power > 100" })}`);
+  await page.locator(".panel[data-state=ready]").waitFor();
+  assert.doesNotMatch(await page.locator(".panel").innerText(), /spelling/);
+});
