@@ -16,8 +16,8 @@ type Plan struct {
 	LoseData bool
 	// Absences adds the faults that keep one machine away while others restart. Each run has some of them.
 	Absences bool
-	// OneWrongClock lets a clock jump only while the others are right, since a majority that is ahead expires points.
-	OneWrongClock bool
+	// OneFastClock lets a clock jump ahead only while no other is ahead, since a majority that is ahead expires points.
+	OneFastClock bool
 	// Moments are parts of file names and method names. Half the faults wait until some machine syncs
 	// such a file or is called with such a method, and strike it just then.
 	Moments []string
@@ -56,7 +56,7 @@ var faults = []fault{
 // pace, as some bugs need one fault many times over, and others need calm between faults.
 func (f *Fleet) Torment(plan Plan) {
 	w := f.World
-	f.oneWrongClock = plan.OneWrongClock
+	f.oneFastClock = plan.OneFastClock
 	var mix []fault
 	for len(mix) == 0 {
 		for _, candidate := range faults {
@@ -267,12 +267,14 @@ func (f *Fleet) degradeNetwork(*Machine) {
 type Jump struct{ From, To, Skew time.Duration }
 
 func (f *Fleet) jumpClock(m *Machine) {
-	if f.oneWrongClock && slices.ContainsFunc(f.Machines, func(other *Machine) bool { return other.Process != nil && other.Process.Skew != 0 }) {
-		return
-	}
 	p := m.Process
 	limit := []time.Duration{time.Second, time.Hour, 10 * 365 * 24 * time.Hour}[f.World.Rand.IntN(3)]
-	p.Skew = f.World.Between(-limit, limit)
+	skew := f.World.Between(-limit, limit)
+	isAhead := func(other *Machine) bool { return other.Process != nil && other.Process.Skew > 0 }
+	if f.oneFastClock && slices.ContainsFunc(f.Machines, isAhead) {
+		skew = -skew.Abs()
+	}
+	p.Skew = skew
 	m.MaxSkew = max(m.MaxSkew, p.Skew)
 	jump := &Jump{From: f.World.now, To: math.MaxInt64 / 2, Skew: p.Skew}
 	m.Jumps = append(m.Jumps, jump)

@@ -26,14 +26,14 @@ type Fleet struct {
 	// Prolong, unless it is nil, has a Torment go on while it holds, for up to twice its time.
 	Prolong func() bool
 
-	program       Program
-	out           io.Writer
-	trap          *trap
-	oneWrongClock bool
-	striking      int // faults that are not over
-	healed        bool
-	lost          *Machine // its disk lost data, which may not be repaired yet
-	oldDisk       *Disk    // of lost, if that is how it lost data
+	program      Program
+	out          io.Writer
+	trap         *trap
+	oneFastClock bool
+	striking     int // faults that are not over
+	healed       bool
+	lost         *Machine // its disk lost data, which may not be repaired yet
+	oldDisk      *Disk    // of lost, if that is how it lost data
 
 	asides      cluster.NodeID
 	listeners   map[string]*Sockets // by address

@@ -267,10 +267,11 @@ func spareUnderFaults(seed uint64) sim.Result {
 		s.begin()
 		r.every(time.Second, s.changeAndCheck)
 		r.Torment(sim.Plan{
-			For: time.Minute, LoseData: true, OneWrongClock: true, Moments: []string{"holder.Ranks", "holder.TimesAt", "holder.Merge", ".checkpoint"},
+			For: time.Minute, LoseData: true, OneFastClock: true, Moments: []string{"holder.Ranks", "holder.TimesAt", "holder.Merge", ".checkpoint"},
 		})
 		r.stopClients()
 		r.Await(recoveryLimit, r.settled)
+		s.clocksJump = false
 		for range 10 {
 			s.changeAndCheck()
 		}
@@ -385,9 +386,8 @@ func besideSparedBackups(t *testing.T, main func(*rig, []backedUpSparing)) {
 		return simulateShape(seed+seed%2<<20, spareShape, func(r *rig) { main(r, past) })
 	}
 	sim.Seeds(t, 6, run)
-	if result := run(39); result.Err != nil { // a dead device's slice is shelved again before the next move of the cut-offs
-		t.Errorf("seed 39: %v", result.Err)
-	}
+	sim.Replay(t, run, 39)    // a dead device's slice is shelved again before the next move of the cut-offs
+	sim.Replay(t, run, 40016) // a device's only point is a mode
 }
 
 func TestARestoreBringsSparedValuesBack(t *testing.T) {
@@ -403,10 +403,20 @@ func TestARestoreBringsSparedValuesBack(t *testing.T) {
 		r.Sleep(2 * time.Minute)
 		s.check()
 
+		// A device whose only points were modes dies in between, and its other values do not come back.
+		isMode := func(of series.Series, _ map[int64]string) bool { return series.Field(of.Name) == "mode" }
+		before := maps.Clone(s.model)
 		_, err = r.deleteVia(r.Any(), chart.Deletion{Selectors: []string{"mode"}})
 		r.Must(err)
+		maps.DeleteFunc(s.model, isMode)
+		s.check()
 		_, err = r.act(backups.Request{Action: backups.Restore, Selectors: []string{"mode"}}, recoveryLimit, ignoreProgress)
 		r.Must(err)
+		for of, points := range before {
+			if isMode(of, points) {
+				s.model[of] = points
+			}
+		}
 		s.check()
 	})
 }
