@@ -55,13 +55,16 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 		req.Apart, req.By = true, nil
 		return r.compareFold(m, req, whole)
 	}
-	if err == nil {
-		r.Counts["folds checked"]++
-		if awkward.IsMergedTotal(req.Spec) {
-			r.Counts["merged totals checked"]++
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	r.Counts["folds checked"]++
+	merged := req
+	merged.Apart = false
+	if req.Apart && awkward.IsMergedTotal(merged.Spec) { // few folds are totals, so each is also compared merged
+		return r.compareFold(m, merged, whole)
+	}
+	return nil
 }
 
 // compareFold fails the run at a wrong answer or a wrong refusal, and returns the request's error.
@@ -79,6 +82,9 @@ func (r *rig) compareFold(m *sim.Machine, req fold.Request, whole []fold.Series)
 		defer got.Release()
 		if refused || failure != nil || !awkward.SameRows(got.Rows, want) {
 			r.World.Failf("the fold %+v is\n%v, but in one place\n%v, %v", req, got.Rows, want, failure)
+		}
+		if awkward.IsMergedTotal(req.Spec) {
+			r.Counts["merged totals checked"]++
 		}
 		return nil
 	})
