@@ -37,3 +37,19 @@ Only a range that begins near the cut-off, or a series with no kept point before
 
 A derived value that itself holds may depend on any number of expired points: `rated` where `mode = 'RUN'` needs the mode at the time of the last `rated`. Only each input's last value is left, so such a result holds no value until its next point.
 Its points in the kept time are exact.
+
+**No bounded storage would do.** Let `a` have one expired point, and `b` have n after it. In the kept time, `a` where `b != k` holds a value just if none of those n was k.
+Formulas come with the request, so k may be anything. The answers for all k then spell out the set of b's values, which takes about 64 − log₂ n bits for each.
+Two histories that leave the same state must get the same answer, so that state grows with n, and retention would free nothing.
+
+| Option | Why it lost |
+|---|---|
+| Also spare each field's value at the time of each other field's last point | It takes the square of a device's fields, does nothing for `with`, and misses a condition that was false in between. The result would then hold where it should not |
+| Also spare the lowest and highest value since then | That settles `b > k`, but not `!=`, text, or a condition on two inputs |
+| Take the last values as if they had always held | It is a guess, and gives a value where there was none |
+
+As built, the error in the kept time goes one way. A result holds only if no input has a later expired point than the result's own, and then all that it rests on is known.
+So a value may be missing, but none is wrong. `TestAFormulaHoldsNoValueThatNeedsTwoExpiredPointsOfAnInput` has two devices that leave the same state, and had different answers.
+
+**Expired time is not exact,** and cannot be, as its exact states are its points. A value shows from its own time on, with nothing before it.
+If two texts or markers followed a number, only the later one is left to end it, so the number seems to hold between them.
