@@ -83,6 +83,9 @@ func addAggregates(a *chart.Aggregates, hasText bool, rows []chart.Row, add func
 			add(f.String()+"_text", spelt(a.Values[f], rows, a.Strings))
 		}
 	}
+	if a.Functions&^chart.SetOf(chart.Count, chart.Coverage) == 0 { // no other column tells a field's text from its numbers
+		add("type", typesOf(rows))
+	}
 }
 
 // whereFinite returns lists that have null in the place of each infinite value.

@@ -92,6 +92,20 @@ func (r *Reader) strings() ([]string, error) {
 
 func isTextRow(row chart.Row) bool { return series.IsText(row.Series.Name) }
 
+// typesOf returns a column that says "number" or "text" for each row.
+func typesOf(rows []chart.Row) arrow.ArrayData {
+	var types lists[byte]
+	types.reset()
+	for _, row := range rows {
+		if isTextRow(row) {
+			types.add([]byte(textType))
+		} else {
+			types.add([]byte("number"))
+		}
+	}
+	return text(&types)
+}
+
 // numberRows returns the rows with those of text emptied.
 func numberRows(rows []chart.Row) []chart.Row {
 	rows = slices.Clone(rows)
