@@ -29,7 +29,7 @@ import { formatView, type PanelView, parseView, pinned, resolve, type View } fro
 
 /** Marks an entry of the history that has become the same as the one before it. The next step takes its place. */
 const UNDONE = "undone";
-/** A live view reads the stored holds and units this often. */
+/** A live view that uses no hold reads the stored units this often. */
 const FIELDS_MS = 60_000;
 
 export class Dashboard {
@@ -357,7 +357,7 @@ export class Dashboard {
       return notify(plainly(error));
     }
     for (const panel of panels) panel.wait(state);
-    const fields = this.storedFields(state === "loading");
+    const fields = this.storedFields(state === "loading" || panels.some((panel) => panel.usesHolds));
     const questions = panels.map(() => questionFor(view, range));
     // A mistake in one panel's options must fail only that panel.
     const answers = askTogether(questions, (shared, i) => {

@@ -146,6 +146,10 @@ export class Panel {
     this.plot.area.append(this.missing, this.tip);
   }
 
+  get usesHolds(): boolean {
+    return Boolean(this.options.formula || this.options.against) || this.states.length > 0;
+  }
+
   get failed(): boolean {
     return this.root.dataset.state === "failed";
   }

@@ -172,3 +172,12 @@ pageTest("a curve does not ask about its field's text, which it never draws", as
   await cost(page);
   assert.ok(await page.locator(".question").isHidden());
 });
+
+pageTest("a live formula follows a hold that someone else changes", async (page) => {
+  await write(cluster, [...steady("live"), at(0, "limit=5", "live")]);
+  await declare(cluster, { limit: { hold: "10m" } });
+  await visit(page, link({ panel: 'power{turbine="live"}', formula: 'power - "limit"', live: "1" }));
+  await shows(page, ".cost", "· 10 raw");
+  await declare(cluster, { limit: { hold: "" } });
+  await shows(page, ".question", "leaves out 59 of 60 points");
+});
