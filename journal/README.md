@@ -255,3 +255,4 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [warm-regression](warm-regression.md) | Why a warm classic dashboard costs more than in 0.3.0 |
 | [warm-causes](warm-causes.md) | What made it dearer, found by running builds side by side, and what each cure gained |
 | [series-that-take-turns](series-that-take-turns.md) | A group's lines are added up only if its points show separate devices |
+| [earlier-releases](earlier-releases.md) | The full notes of releases 0.1.0 to 0.6.1, with the steps for rolling between them |
