@@ -1,0 +1,42 @@
+# The independent history check before release 0.7.0
+
+A model that wrote none of the code ran the independent checker, and extended it. **No run showed a lost write or a wrong answer of the program, but seven of ten failed.**
+All had `-everyleft`, and eight cores of a busy host. Runs overlapped each other, and the first two a full CI.
+
+| Run | Commit | Flags | Faults | Changes | Reads | Result |
+|---|---|---|---|---|---|---|
+| 1 | `8441b920` | All faults, 5 nodes, 10 min | 33 | 207,079 | 75,010 | **Failed.** With three nodes paused, three writes got their 503 after up to 7.9 s. The checker allows 7.5 s, and the docs add the wait in line |
+| 2 | `8441b920` | `-ops join,undo,join,drain,remove`, from 8 nodes, 5 min | 25 | 116,906 | 19,292 | Passed |
+| 3 | `8441b920` | `-place team -ops place+rename,idle -offload 1m`, 12 nodes, 7 min | 25 | 145,386 | 20,128 | **Failed.** 93 aggregates got 503, and one `import --replace` stopped |
+| 4 | `8441b920` | Extended, `light`, stopped after 2 min | | | | **Failed**, by the checker's fault: it did not resume retention after a restore |
+| 5 | `8441b920` | The same, 5 min | 15 | 113,658 | 77,441 | **Failed**, by the checker's fault: it judged a backup from between its own delete of everything and its restore |
+| 6 | `6bd93602` with the fix below | Extended, as 3 with 9 nodes, 4 min | 12 | 87,621 | 46,566 | Passed, but devices moved only once, as each change of retention fails a round |
+| 7 | `aee87c1f` | Extended, as 1, 8 min | 18 | 182,311 | 147,340 | **Failed**, by the checker's fault: it gave an admin route 7.5 s, and not its 20 s. With three nodes down, that answered rightly after 12 s |
+| 8 | `aee87c1f` | Extended, `-previous` 0.6.1, 6 min, with two in a mixed cluster | 35 | 142,054 | 84,730 | **Failed.** Five aggregates got 503 |
+| 9 | `8c9724cc` | Extended, as 3, with pauses in the changes of retention. Ten rounds of moves | 18 | 141,824 | 80,734 | **Failed.** 28 reads got `overloaded` in about 20 s, while run 10 shared its cores. Not traced |
+| 10 | `8c9724cc` | Extended, `-faults reload,migrate,damage,shrink,pause,starve`, 2 min | 9 | 49,415 | 31,176 | Passed |
+
+A trial without faults came before run 4. It failed on ranges that the checker had reversed, and on its search of the logs for "differ", which a refused total also says.
+
+## What it found
+
+- **After devices had moved, a `time_weighted_mean` of lines got 503** (run 3). A fold read text and stale markers by name, with no generation. `6448b9a5` fixed it, and run 9 had none. One of the 93 named only a muted node, and was not traced apart.
+- **During an upgrade, a node of 0.6.1 fails a `time_weighted_mean` with `by`** (run 8). That is on purpose, but the guarantees then promised no failed request.
+- **`import --replace` can stop with a conflict while one node is cut off** (run 3, once, during a move). It says that it may have taken effect. Not traced.
+
+## What was checked
+
+| Promises | By |
+|---|---|
+| Durable, atomic and serializable writes; replays and conflicts; senders that leave; deletes, replacements, renames and retention | The checker as it was |
+| Exact charts, refreshes, aggregates and exports; tokens; errors that name their ranges; backups; service with one node down | The same |
+| Holds, units and the labels of devices are seen at once through any node, stay the same at a token, and are in backups | The extension |
+| Text and stale markers end values and cut lines; states, held means, `coverage` and one formula; both kinds in exports and counts | The same |
+| A value outlasts its point's expiry, is in no chart, count, export or look-up, and goes with its device's last point unless it holds `forever` | The same |
+
+**Not checked:** `integral`, `increase`, twins, bins, a formula's `where`, held values in InfluxQL or in a mixed cluster, renames of markers or spared values, standbys, access, imports of text files, S3, power cuts, wrong clocks, full disks or indexes, the budget and speed.
+
+## Planted faults
+
+The extension rejects the answers of 13 flawed models. Nine faults were also built into the program, one at a time, and it found each: a token with today's settings, unread text and markers, no spared values, `forever` ignored, values that never go, a wrong merged `coverage`, lines past their hold, merges without labels, and a node with stale settings.
+It missed the last in a calm cluster. It now also asks faulty nodes after each change, and found it under pauses.
