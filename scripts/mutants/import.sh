@@ -74,3 +74,4 @@ mutant import-opaque tools/importer/reader/parquet.go 'opaqueType(typ))' '"")' .
 mutant import-default-policy tools/importer/loader/policies.go 'case slices.Contains(defaults, c.policy):' 'case false:' ./internal/tools/importer -run DefaultPolicy
 mutant import-cut-times tools/importer/loader/strays.go 'len(tails) == 0' 'true' ./internal/e2e -run CutTimes
 mutant import-history tools/importer/history.go 'draft.Rivals == nil' 'true' ./internal/tools/importer -run SplitNoHistory
+mutant import-spared-history tools/importer/history.go ', Held: true' '' ./internal/e2e -run AHistoryThatIsOnlySpared

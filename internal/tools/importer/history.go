@@ -32,13 +32,13 @@ func checkHistory(ctx context.Context, c *client.Client, draft guess.Draft, labe
 	return askAboutHistory(draft.Mapping, draft.Rivals, stored)
 }
 
-// storedNames returns those of the series that have the labels.
+// storedNames returns those of the series that have the labels, even if only a spared value is left of one.
 func storedNames(ctx context.Context, c *client.Client, labels map[string]string) (map[string]bool, error) {
 	var terms []string
 	for _, name := range slices.Sorted(maps.Keys(labels)) {
 		terms = append(terms, series.QuoteLabel(name)+"="+series.Quote(labels[name]))
 	}
-	filter := client.Filter{Selectors: []string{"{" + strings.Join(terms, ",") + "}"}, Type: client.All}
+	filter := client.Filter{Selectors: []string{"{" + strings.Join(terms, ",") + "}"}, Type: client.All, Held: true}
 	stored := map[string]bool{}
 	for {
 		page, err := c.LabelValues(ctx, "__name__", filter)
