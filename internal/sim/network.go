@@ -62,6 +62,8 @@ type Endpoint struct {
 	OnCall func(method string)
 	// Walled makes it refuse others' calls and messages, while its own go out.
 	Walled bool
+	// OnlyAnswers loses its own calls and messages to others, while it still answers theirs.
+	OnlyAnswers bool
 
 	net      *Network
 	process  *Process
@@ -87,6 +89,8 @@ func (e *Endpoint) Handle(method string, h rpc.Handler) { e.handlers[method] = h
 // Receive implements rpc.Network.
 func (e *Endpoint) Receive(lane string, f func(cluster.NodeID, []byte)) { e.lanes[lane] = f }
 
+func (e *Endpoint) cannotCall(to cluster.NodeID) bool { return e.OnlyAnswers && to != e.self }
+
 // transit returns how long a message takes, or false if it is lost.
 func (n *Network) transit(from, to cluster.NodeID) (time.Duration, bool) {
 	switch w := n.world; {
@@ -104,7 +108,7 @@ func (n *Network) transit(from, to cluster.NodeID) (time.Duration, bool) {
 // Send implements rpc.Network. A message may reach a later process of its node than it was meant for.
 func (e *Endpoint) Send(to cluster.NodeID, name string, message []byte) {
 	n, w := e.net, e.net.world
-	if e.process.dead || n.muted[link{e.self, to}] {
+	if e.process.dead || n.muted[link{e.self, to}] || e.cannotCall(to) {
 		return
 	}
 	w.Note(xxhash.Sum64(message))
@@ -142,7 +146,7 @@ func (e *Endpoint) Call(ctx context.Context, to cluster.NodeID, method string, r
 		return nil, err
 	}
 	n, c := e.net, &call{from: e, to: to, done: sched.NewSignal()}
-	if !e.process.dead {
+	if !e.process.dead && !e.cannotCall(to) {
 		n.world.Note(xxhash.Sum64(request))
 		if delay, arrives := n.transit(e.self, to); arrives {
 			n.world.after(delay, func() { c.serve(method, request) })

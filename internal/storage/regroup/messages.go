@@ -25,7 +25,7 @@ var (
 	ReadsMethod   = rpc.NewMethod[WeighRequest, Weights]("home.DeviceReads")
 )
 
-// runningMethod fails unless the node's Regrouper is at work on a round.
+// runningMethod fails unless the node's Regrouper is at work on a round, and gets further while that halts devices.
 var runningMethod = rpc.NewMethod[Running, rpc.Empty]("regroup.Running")
 
 // Running names a round by its cluster.Cells.Runner.

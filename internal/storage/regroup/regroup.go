@@ -39,13 +39,14 @@ type Regrouper struct {
 	// LeastBytes is the size of a group below which no device moves to even out the disks.
 	LeastBytes int64
 
-	groups  int    // at the last weighing
-	width   int    // of the next round of a change of label
-	version uint64 // of the topology at the last step of one
-	drift   drift
-	running atomic.Uint64      // the Runner of its round, or zero
-	gaveAt  []time.Duration    // for each group of its latest rounds
-	passed  [][]cluster.Region // the maps since the last that was in balance
+	groups     int    // at the last weighing
+	width      int    // of the next round of a change of label
+	version    uint64 // of the topology at the last step of one
+	drift      drift
+	running    atomic.Uint64      // the Runner of its round, or zero
+	haltsUntil atomic.Int64       // a time.Duration by which that must get further, or zero while it halts nothing
+	gaveAt     []time.Duration    // for each group of its latest rounds
+	passed     [][]cluster.Region // the maps since the last that was in balance
 }
 
 // Run returns when ctx ends.

@@ -25,6 +25,8 @@ const (
 	tries    = 5
 	// LongestHalt is how long a write may have to wait for its device, unless a node fails.
 	LongestHalt = tries * haltStep
+	// answerLimit is how long a runner may keep devices halted while no group answers it. A taker does so each second.
+	answerLimit = haltStep * 3 / 2
 )
 
 var errOrphaned = errors.New("the node that ran the round has stopped")
@@ -51,6 +53,7 @@ func (r *Regrouper) transfer(ctx context.Context, t *cluster.Topology, plan plac
 	runner := r.Runtime.Rand()
 	r.running.Store(runner)
 	defer r.running.Store(0)
+	defer r.haltsUntil.Store(0)
 	err = r.edit(ctx, func(next *cluster.Topology) {
 		if samePlacing(t, next) {
 			next.Cells.Round, next.Cells.Runner, next.Cells.RunBy = next.Version, runner, r.Net.Self()
@@ -122,17 +125,22 @@ func (rd *round) run(ctx context.Context) error {
 		if err := rd.halt(ctx, try, true); err != nil {
 			return err
 		}
+		rd.haltsUntil.Store(0)
 	}
 }
 
 func (rd *round) finishCopies(ctx context.Context, try uint32) error {
 	ctx, cancel := rd.Runtime.WithTimeout(ctx, haltStep*time.Duration(try))
 	defer cancel()
+	rd.renewHalts()
 	if err := rd.halt(ctx, try, false); err != nil {
 		return err
 	}
 	return rd.awaitTakers(ctx, try, true)
 }
+
+// renewHalts follows each step that a round makes while devices may be halted.
+func (rd *round) renewHalts() { rd.haltsUntil.Store(int64(rd.Runtime.Now() + answerLimit)) }
 
 // commit may take effect though it fails, so no halt is lifted after it.
 func (rd *round) commit(ctx context.Context) error {
@@ -188,6 +196,9 @@ func (rd *round) order(ctx context.Context, taker int, try uint32, halted bool) 
 	req := rd.takers[taker]
 	req.Try, req.Halted = try, halted
 	reply, err := route.Call(ctx, rd.Control.Router(), req.Group, TakeMethod, &req)
+	if err == nil && halted {
+		rd.renewHalts()
+	}
 	return err == nil && reply.Done, err
 }
 
@@ -213,6 +224,9 @@ func (rd *round) halt(ctx context.Context, try uint32, lift bool) error {
 	return sched.Each(rd.Runtime, len(rd.givers), len(rd.givers), func(i int) error {
 		group := rd.givers[i]
 		_, err := route.Call(ctx, rd.Control.Router(), group, HaltMethod, &HaltRequest{group, state.Halt{Round: rd.of(group), Try: try, Lift: lift}})
+		if err == nil {
+			rd.renewHalts()
+		}
 		return err
 	})
 }
@@ -239,8 +253,11 @@ func (r *Regrouper) fail(ctx context.Context, t *cluster.Topology, why error) er
 	return r.end(ctx, t, func(*cluster.Topology) error { return why })
 }
 
+// serveRunning gives up a round that halts devices and gets nowhere. That this call has come does not show that any can go out.
 func (r *Regrouper) serveRunning(_ context.Context, req *Running) (*rpc.Empty, error) {
-	if runner := r.running.Load(); runner == 0 || runner != req.Runner {
+	runner, until := r.running.Load(), time.Duration(r.haltsUntil.Load())
+	overdue := until != 0 && r.Runtime.Now() > until
+	if runner == 0 || runner != req.Runner || overdue {
 		return nil, cluster.Errorf(cluster.BadRequest, "%v", errOrphaned)
 	}
 	return &rpc.Empty{}, nil
