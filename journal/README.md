@@ -204,11 +204,15 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [large-fleet](large-fleet.md) | What 23 trillion points would take, and what would break first |
 | [synthetic-fleet](synthetic-fleet.md) | A fleet that is a function of time |
 | [load-generator](load-generator.md) | Open-loop load that checks its answers |
+| [quick-ci](quick-ci.md) | CI's targets run side by side, and tests on real clocks get cores of their own |
 
 ## Runs
 
 | Entry | What was run |
 |---|---|
+| [fixes-0.7.0](runs/fixes-0.7.0.md) | The scripts of known bugs after the fixes of 0.7.0, and what those fixes cost |
+| [history-check-0.7.0](runs/history-check-0.7.0.md) | The independent checker's runs, its extension to held values, and what it did not check |
+| [new-seeds-0.7.0](runs/new-seeds-0.7.0.md) | The fault tests on 30 new seeds each, and two faults of tests |
 | [closing-checks-0.6.1](runs/closing-checks-0.6.1.md) | Every run of the closing checks of release 0.6.1 |
 | [release-0.6.1](runs/release-0.6.1.md) | What the fixes of 0.6.1 cost, their checks, and leads that are left |
 | [suspicions-0.6.1](runs/suspicions-0.6.1.md) | Each fault that was suspected in 0.6.0 or its fixes, and whether it showed |

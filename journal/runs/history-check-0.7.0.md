@@ -1,6 +1,6 @@
 # The independent history check before release 0.7.0
 
-A model that wrote none of the code ran the independent checker, and extended it. **No run showed a lost write or a wrong answer of the program, but seven of ten failed.**
+A model that wrote none of the code ran the independent checker, and extended it. `experiments/history-check/held-values.patch` has that extension, for `patch -p1` in a copy of the checker. **No run showed a lost write or a wrong answer of the program, but seven of ten failed.**
 All had `-everyleft`, and eight cores of a busy host. Runs overlapped each other, and the first two a full CI.
 
 | Run | Commit | Flags | Faults | Changes | Reads | Result |
