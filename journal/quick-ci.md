@@ -12,7 +12,7 @@ This decision stands.
 | `mutants.sh --list` | | It parsed all earlier mutants to find each, and now compares names | 46 s, on a busy host |
 | 200 fresh seeds of two simulations | | New. They follow from the hash of `internal`, so a failure can be repeated | |
 
-The first whole run took 549 s, on a host that seven other jobs kept at a load of up to 140.
+The first whole run took 549 s, on a host that seven other jobs kept at a load of up to 140. The second took 495 s, on one that was nearly idle.
 
 **What we did not do.** `t.Parallel()` in the tests on real clocks. Several set environment variables, and on a user's two cores two clusters at once would starve each other. Sharing tests out changes no test, and nothing below 12 cores.
 

@@ -14,9 +14,6 @@ import (
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
 
-// inflightBytes bounds the entries that a leader has sent to one follower without an answer.
-const inflightBytes = 16 << 20
-
 // replica is this node's part of one group. There is no main loop: whoever brings an event takes mu,
 // steps Raft and calls advance, which hands the resulting work to the network, the writer and the applier.
 type replica struct {
@@ -24,7 +21,6 @@ type replica struct {
 	group cluster.GroupID
 	sm    StateMachine
 	view  atomic.Pointer[view]
-	inbox inbox
 
 	owed time.Duration // the elapsed time of a tick that it missed; belongs to Run
 
@@ -61,7 +57,6 @@ type replica struct {
 	economy
 	election
 	leadership
-	catchingUp
 	applier
 	checkpoints
 }
@@ -74,7 +69,7 @@ func newReplica(h *Host, group cluster.GroupID, sm StateMachine, stored *raftlog
 	r.term, r.commit, r.role, r.leader = store.state.Term, cp.Position.Index, raft.StateFollower, 0
 	r.durable, r.checkpointAt = cp.Position.Index, r.host.rt.Now()
 	r.promised = r.term
-	r.tasked, r.backlogs = sched.NewSignal(), map[cluster.NodeID][]*unread{}
+	r.tasked = sched.NewSignal()
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:      uint64(r.host.self),
@@ -92,7 +87,7 @@ func newReplica(h *Host, group cluster.GroupID, sm StateMachine, stored *raftlog
 		MaxCommittedSizePerReady:  8 << 20,
 		MaxUncommittedEntriesSize: 128 << 20,
 		MaxInflightMsgs:           512,
-		MaxInflightBytes:          inflightBytes,
+		MaxInflightBytes:          16 << 20,
 	})
 	if err != nil {
 		panic(err) // the settings above are constant
@@ -179,7 +174,7 @@ func (r *replica) advance() {
 			case pb.MsgStorageAppend:
 				r.persist(m)
 			case pb.MsgStorageApply:
-				r.queueTask(task{entries: r.claim(m)})
+				r.queueTask(task{entries: m})
 			default:
 				r.sendRaft(m)
 			}
@@ -189,7 +184,6 @@ func (r *replica) advance() {
 		}
 	}
 	r.sendNotices()
-	r.store.standIns = nil
 	if r.inquiry != nil && !r.mustNotLead(r.store.last()) {
 		r.inquiry, r.minLast, r.callers = nil, raftlog.Position{}, nil
 	}
@@ -265,10 +259,6 @@ func (r *replica) deliver(messages []*pb.Message) {
 // do runs f under the lock and then advances, unless the replica has stopped.
 func (r *replica) do(f func()) bool {
 	r.mu.Lock()
-	return r.doAndUnlock(f)
-}
-
-func (r *replica) doAndUnlock(f func()) bool {
 	defer r.mu.Unlock()
 	if r.stopped || r.host.ctx.Err() != nil {
 		return false
