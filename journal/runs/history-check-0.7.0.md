@@ -40,3 +40,17 @@ A trial without faults came before run 4. It failed on ranges that the checker h
 
 The extension rejects the answers of 13 flawed models. Nine faults were also built into the program, one at a time, and it found each: a token with today's settings, unread text and markers, no spared values, `forever` ignored, values that never go, a wrong merged `coverage`, lines past their hold, merges without labels, and a node with stale settings.
 It missed the last in a calm cluster. It now also asks faulty nodes after each change, and found it under pauses.
+
+## Later runs
+
+These had the checker as it was, `-everyleft`, and six to eight cores of their own. `88a90da6` has the change to catching up that was then [held back](../catching-up.md#why-it-is-not-applied).
+
+| Commit | Flags | Faults | Changes | Result |
+|---|---|---|---|---|
+| `a7ce2302` | As run 3 | 24 | 162,416 | Passed |
+| `88a90da6` | As run 1, with `-selftest` | 24 | 240,094 | Passed |
+| `88a90da6` | As run 2 | 24 | 116,525 | **Failed.** One `import --replace` stopped, as in run 3 |
+| `88a90da6` | As run 3 | 23 | 158,933 | Passed |
+
+Both times a node had just gone deaf. In this run a leader asked the gateway whether it still waited, heard nothing for 2 s, and answered 503. The command's repeat has a condition, and got 409. Nothing was lost.
+Release 0.6.1 has the same code for that question, but was not seen to fail so.
