@@ -26,7 +26,7 @@ type benchCommand struct {
 	Binary   string   `group:"Cluster" type:"existingfile" help:"The program that they run (default: this one)."`
 	NodeFlag []string `group:"Cluster" sep:"none" placeholder:"FLAG" help:"One more flag for each of them."`
 
-	Kind    string `group:"Data" name:"fleet" default:"scada" help:"scada, mixed, plant, wide, thin, fast, or a single shape: walk, counter, ramp, flat, arc, bits, sentinel, jitter, sparse."`
+	Kind    string `group:"Data" name:"fleet" default:"scada" help:"scada, mix, mixed, plant, uneven, wide, lines, tenminute, thin, fast, or a single shape: walk, counter, ramp, flat, arc, bits, sentinel, jitter, sparse, subnormal, or one of the mix, such as mix_clamped."`
 	Devices int    `group:"Data" help:"Devices in the fleet (default: 40 for scada and mixed, 40,000 wide, 2.4 million thin, 1 fast, 200 of a shape)."`
 
 	bench.Options `embed:""`

@@ -118,13 +118,17 @@ func (f *Fleet) DeviceRate() float64 {
 func (f *Fleet) Append(t []int64, v []float64, i int, start, end int64) ([]int64, []float64) {
 	start = max(start, 0)
 	key := hash(hash(f.seed, 1), int64(i))
-	if !f.outages {
-		return f.sensor(i).appendPoints(t, v, key, start, end)
-	}
 	deviceKey := hash(hash(f.seed, 2), int64(i/f.Fields()))
+	timeKey := hash(key, -1)
+	if f.oneClock {
+		timeKey = hash(deviceKey, -1)
+	}
+	if !f.outages {
+		return f.sensor(i).appendPoints(t, v, key, timeKey, start, end)
+	}
 	for start < end {
 		from, to := nextOutage(deviceKey, start)
-		t, v = f.sensor(i).appendPoints(t, v, key, start, min(from, end))
+		t, v = f.sensor(i).appendPoints(t, v, key, timeKey, start, min(from, end))
 		start = to
 	}
 	return t, v

@@ -50,7 +50,8 @@ func TestPiecesEqualTheWhole(t *testing.T) {
 // Stored data is checked against the generator, possibly on another machine, so its bits must not drift.
 func TestBitsAreFixed(t *testing.T) {
 	for want, names := range map[uint64][]string{
-		0x58d52f08d803f7d2: slices.DeleteFunc(Kinds(), func(name string) bool { return name == "mixed" || name == "uneven" || name == "plant" }),
+		0x58d52f08d803f7d2: {"scada", "wide", "thin", "fast", "walk", "counter", "ramp", "flat", "arc", "bits", "sentinel", "jitter", "sparse"},
+		0xfc81005ffcd42205: {"mix", "lines", "tenminute", "subnormal"},
 		0xb1a90b23696adf08: {"mixed"},
 		0xdb3535c3a6ce3092: {"uneven"},
 		0x0fe9822ca5a6203b: {"plant"},
@@ -128,6 +129,28 @@ func TestMixedTurbines(t *testing.T) {
 	text, n := new(LineWriter).Append(nil, f, 0, someTime, someTime+10*minute)
 	if lines := strings.Count(string(text), "\n"); lines < n*9/10 {
 		t.Errorf("%d points take %d lines, want mostly one point a line", n, lines)
+	}
+}
+
+func TestALineHasOneJitteredTimeForAllItsFields(t *testing.T) {
+	f := mustNew(t, "lines")
+	text, points := new(LineWriter).Append(nil, f, 0, someTime, someTime+minute)
+	if lines := strings.Count(string(text), "\n"); lines == 0 || points != 60*lines {
+		t.Errorf("%d points take %d lines, want 60 a line", points, lines)
+	}
+	first, _ := f.Append(nil, nil, 0, someTime, someTime+minute)
+	other, _ := f.Append(nil, nil, f.Fields(), someTime, someTime+minute)
+	if slices.Equal(first, other) || !slices.ContainsFunc(first, func(at int64) bool { return at%1000 != 0 }) {
+		t.Errorf("times %v: want each device's own, in nanoseconds", first[:3])
+	}
+}
+
+func TestSine(t *testing.T) {
+	const period = 1009
+	for tick := range int64(2 * period) {
+		if got, want := sine(tick, period), math.Sin(2*math.Pi*float64(tick)/period); math.Abs(got-want) > 1e-14 {
+			t.Fatalf("sine(%d) = %v, want %v", tick, got, want)
+		}
 	}
 }
 

@@ -11,19 +11,23 @@ type kind struct {
 	usualDevices int
 	sensors      []sensor
 	outages      bool
+	oneClock     bool // its sensors are read together, and so share their jitter
 }
 
 // Kinds lists the names that New takes:
 //
 //	scada     40 turbines of 60 mixed sensors, 1.25 Hz on average, with outages
+//	mix       40 devices of 60 sensors at 1 Hz: noisy, quantised, clamped, stepped, counting and calculated
 //	mixed     40 turbines like those, but each sensor has its own clock, and most give float32
 //	uneven    600 devices of 20 sensors that report from every 10 s to once an hour
 //	plant     40 units of a process plant, whose sensors are mostly smooth, periodic or ramp-like
 //	wide      40,000 devices of 60 fields, all at 1.25 Hz
+//	lines     like wide, but each line has one timestamp that is up to 20 ms late, in nanoseconds
+//	tenminute 10 turbines of 20 statistics of ten minutes, for histories of many years
 //	thin      2.4 million devices of one field, at 1.25 Hz
 //	fast      one series at 100 Hz
 //
-// and the Shapes.
+// and the Shapes. Each kind of signal in the mix is a shape too, such as mix_clamped.
 func Kinds() []string {
 	names := make([]string, len(kinds))
 	for i, k := range kinds {
@@ -33,15 +37,18 @@ func Kinds() []string {
 }
 
 // Shapes lists the kinds that have 200 devices of one field, each kind one shape of signal. The
-// first is the noisy walk. All run at 1 Hz, but sparse reports only one reading in 60.
+// first is the noisy walk. All run at 1 Hz, but some report only a part of their readings.
 func Shapes() []string { return Kinds()[len(kinds)-len(shapes):] }
 
 var kinds = slices.Concat([]kind{
 	{name: "scada", usualDevices: 40, sensors: turbineSensors(), outages: true},
+	{name: "mix", usualDevices: 40, sensors: mixSensors(), outages: true},
 	{name: "mixed", usualDevices: 40, sensors: mixedSensors(), outages: true},
 	{name: "uneven", usualDevices: 600, sensors: unevenSensors(), outages: true},
 	{name: "plant", usualDevices: 40, sensors: plantSensors(), outages: true},
 	{name: "wide", usualDevices: 40_000, sensors: numbered(60, plainSensor)},
+	{name: "lines", usualDevices: 40_000, sensors: numbered(60, lineSensor), oneClock: true},
+	{name: "tenminute", usualDevices: 10, sensors: tenMinuteSensors(), outages: true},
 	{name: "thin", usualDevices: 2_400_000, sensors: []sensor{plainSensor}},
 	{name: "fast", usualDevices: 1, sensors: []sensor{
 		{name: "vibration", signal: weather(0, 1, 0.1), format: twoDecimals, period: 10 * millisecond},
@@ -50,7 +57,12 @@ var kinds = slices.Concat([]kind{
 
 var plainSensor = sensor{name: "value", signal: weather(50, 5, 0.1), format: twoDecimals, period: 800 * millisecond}
 
-var shapes = []kind{
+var lineSensor = sensor{
+	name: "value", signal: weather(50, 5, 0.1), format: twoDecimals, period: 800 * millisecond,
+	jitter: 20 * millisecond, jitterUnit: 1,
+}
+
+var shapes = append([]kind{
 	shape("walk", sensor{signal: walk, format: twoDecimals}),
 	shape("counter", sensor{signal: counter(20), format: integer}),
 	shape("ramp", sensor{signal: ramp}),
@@ -60,7 +72,8 @@ var shapes = []kind{
 	shape("sentinel", sensor{signal: failing(walk, 1000, 3e38), format: twoDecimals}),
 	shape("jitter", sensor{signal: walk, format: twoDecimals, jitter: 20 * millisecond}),
 	shape("sparse", sensor{signal: walk, format: twoDecimals, keepOneIn: 60}),
-}
+	shape("subnormal", sensor{signal: scaled(walk, 0x1p-1040)}),
+}, mixShapes()...)
 
 func shape(name string, s sensor) kind {
 	s.name, s.period = "value", second

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -26,12 +27,13 @@ const (
 
 // A sensor reads its signal at every tick: tick k falls at k*period, plus some jitter.
 type sensor struct {
-	name      string
-	signal    signal
-	format    format
-	period    int64
-	jitter    int64  // a reading is late by whole microseconds, up to this, which is less than period
-	keepOneIn uint64 // if above 1, a deadband drops the other readings
+	name       string
+	signal     signal
+	format     format
+	period     int64
+	jitter     int64  // a reading is late by up to this, which is less than period
+	jitterUnit int64  // if it is not late by whole microseconds
+	keepOneIn  uint64 // if above 1, a deadband drops the other readings
 	// resolution, if set, gives each series a clock of its own, which counts in this unit. See ownClock.
 	resolution int64
 }
@@ -39,11 +41,10 @@ type sensor struct {
 // chunkTicks keeps the passes over a long range in the processor's cache.
 const chunkTicks = walkTicks
 
-func (s *sensor) appendPoints(t []int64, v []float64, key uint64, start, end int64) ([]int64, []float64) {
+func (s *sensor) appendPoints(t []int64, v []float64, key, timeKey uint64, start, end int64) ([]int64, []float64) {
 	if start >= end {
 		return t, v
 	}
-	timeKey := hash(key, -1)
 	tick, stop := (start-s.jitter+s.period-1)/s.period, (end-1)/s.period+1
 	stamp := s.stamp
 	if s.resolution > 0 {
@@ -73,10 +74,11 @@ func (s *sensor) stamp(key uint64, tick int64, t []int64, v []float64, start, en
 		return len(t)
 	}
 	kept := 0
-	keepUpTo, micros := math.MaxUint32/max(1, s.keepOneIn), uint64(s.jitter/1000)
+	unit := cmp.Or(s.jitterUnit, 1000)
+	keepUpTo, units := math.MaxUint32/max(1, s.keepOneIn), uint64(s.jitter/unit)
 	for i, value := range v {
 		h := hash(key, tick+int64(i))
-		at := (tick+int64(i))*s.period + int64(h>>32*micros>>32)*1000
+		at := (tick+int64(i))*s.period + int64(h>>32*units>>32)*unit
 		if h&math.MaxUint32 <= keepUpTo && at >= start && at < end {
 			t[kept], v[kept] = at, value
 			kept++

@@ -98,6 +98,16 @@ func weather(mean, deviation, noise float64) signal {
 	}
 }
 
+// scaled multiplies a signal by a factor.
+func scaled(s signal, factor float64) signal {
+	return func(key uint64, first int64, out []float64) {
+		s(key, first, out)
+		for i := range out {
+			out[i] *= factor
+		}
+	}
+}
+
 // clipped limits a signal, as rated power limits a turbine.
 func clipped(s signal, low, high float64) signal {
 	return func(key uint64, first int64, out []float64) {
