@@ -1,5 +1,6 @@
 # Catching up without holding up a message
-Status: built and measured, but not applied. `experiments/pending/catching-up.patch` has it, and [the last section](#why-it-is-not-applied) the reason.
+
+**Stands.** It was [held back](#why-it-was-held-back) at first.
 
 ## The problem
 
@@ -38,9 +39,9 @@ Three nodes with two cores each, on a busy host, with data on tmpfs. Each run ha
 In a fourth run the woken node was ready after 2 s, and had its leads back after 3 s. Before the pause, the p99 was 0.03 s against 0.04 to 0.05 s.
 The two changes were not measured apart. Reading is no cheaper than it was: each entry still costs a scan of its block.
 
-## Why it is not applied
+## Why it was held back
 
 With it, all of CI passed but `TestAFloodOfWhichNothingIsAnsweredStaysRefused`. On its seed 1, 6.4% of the flood failed late, and the test allows 6%.
-That is an [open bug](bugs/k16_k37_flood_ends_in_timeouts.md), which about one seed in five shows. Of seeds 1 to 300, 51 fail without this change and 60 with it, which may be chance.
+That is an [older bug](bugs/k16_k37_flood_ends_in_timeouts.md), which about one seed in five shows. Of seeds 1 to 300, 51 fail without this change and 60 with it, which may be chance.
 
-A fault test keeps its seeds and limits, so the flood must be fixed first. Any other change to the order of Raft's messages can meet the same test.
+A fault test keeps its seeds and limits, so this change waited until the flood was being fixed. Any other change to the order of Raft's messages could meet the same test.

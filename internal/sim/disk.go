@@ -16,8 +16,10 @@ type Disk struct {
 	Full, Failing bool
 	// Capacity, if set, is how many bytes the files may have together.
 	Capacity int64
-	// Reads is how ReadAt behaves for slice files. The log is read under a lock, where a simulation cannot wait.
+	// Reads is how ReadAt behaves for slice files.
 	Reads Reads
+	// LogRead is how long each ReadAt of a log segment takes.
+	LogRead time.Duration
 	// OnOpen, if set, sees the path of each file that is opened or created, and may make that fail.
 	OnOpen func(path string) error
 	// OnSync, if set, sees the path of each sync before it takes effect.

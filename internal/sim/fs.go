@@ -186,6 +186,9 @@ type file struct {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	if delay := f.mount.disk.LogRead; delay > 0 && strings.HasSuffix(f.name, ".log") {
+		f.mount.process.Sleep(delay)
+	}
 	if !strings.HasSuffix(f.name, ".slice") {
 		return f.copyAt(p, offset)
 	}

@@ -24,7 +24,7 @@ These failed on 0.6.1, and now pass, also with `--control`:
 | Stores and indexes | `tiered_archive_passes_for_whole`, `conditional_policy_stops_backups`, `dead_node_fills_index` |
 | Sign-in | `sign_in_spends_code_twice`, `missing_claim_blames_groups`, `provider_error_passes_for_bad_token` |
 
-`twenty_years_refused` and `backfill_fails_long_charts` are not fixed, and were not run. The fix of `woken_node_stalls_the_others` is [not applied](../catching-up.md#why-it-is-not-applied). `muted_runner_keeps_devices_halted` was fixed later, and passed with and without `--control` on a build that had both.
+`twenty_years_refused` and `backfill_fails_long_charts` are not fixed, and were not run. The fix of `woken_node_stalls_the_others` is [not applied](../catching-up.md#why-it-was-held-back). `muted_runner_keeps_devices_halted` was fixed later, and passed with and without `--control` on a build that had both.
 
 ## What the fixes cost
 

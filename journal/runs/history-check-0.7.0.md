@@ -43,7 +43,7 @@ It missed the last in a calm cluster. It now also asks faulty nodes after each c
 
 ## Later runs
 
-These had the checker as it was, `-everyleft`, and six to eight cores of their own. `88a90da6` has the change to catching up that was then [held back](../catching-up.md#why-it-is-not-applied).
+These had the checker as it was, `-everyleft`, and six to eight cores of their own. `88a90da6` has the change to catching up that was then [held back](../catching-up.md#why-it-was-held-back).
 
 | Commit | Flags | Faults | Changes | Result |
 |---|---|---|---|---|

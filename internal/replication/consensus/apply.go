@@ -19,7 +19,7 @@ type applier struct {
 
 // task is one of three things.
 type task struct {
-	entries    *pb.Message // committed entries, and what to tell Raft afterwards
+	entries    *unread // committed entries, and what to tell Raft afterwards
 	restore    *received
 	checkpoint bool
 }
@@ -60,11 +60,12 @@ func (r *replica) runTasks() {
 // flood of such entries would keep every thread busy.
 const largeEntry = 2 << 10
 
-func (r *replica) apply(m *pb.Message) {
+func (r *replica) apply(u *unread) {
 	if hinder := r.host.tuning.Hinder; hinder != nil {
 		hinder(r.group)
 	}
-	for rest := m.Entries; len(rest) > 0; {
+	rest, ok := r.read(u, &r.applying, stuckAfter)
+	for ok && len(rest) > 0 {
 		entries := rest[:stepLength(rest)]
 		rest = rest[len(entries):]
 		last, bytes := entries[len(entries)-1], 0
@@ -97,7 +98,8 @@ func (r *replica) apply(m *pb.Message) {
 				r.applyChange(last)
 			}
 			if len(rest) == 0 {
-				r.deliver(m.Responses)
+				r.release(u)
+				r.deliver(u.message.Responses)
 				r.evict()
 			}
 			r.publish() // before the proposers wake

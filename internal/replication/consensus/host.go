@@ -118,8 +118,10 @@ type Host struct {
 	checkpointJobs atomic.Int32
 	trimming       atomic.Bool
 	transfers      sched.Semaphore
-	ticking        activity // by Run
-	storing        activity // by otherWrites
+	readTurn       sched.Semaphore // for reading the log for a follower
+	reading        activity        // by the one who has that
+	ticking        activity        // by Run
+	storing        activity        // by otherWrites
 	otherWrites    func() (waiting bool, progress uint64)
 	stall          atomic.Pointer[Stall]
 	halted         atomic.Bool  // see Halted
@@ -156,7 +158,7 @@ func Open(cfg Config) (*Host, error) {
 			Hinder:            cfg.Tuning.Hinder,
 		},
 		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure, committed: cfg.Committed, reign: cfg.Reign, otherWrites: cfg.OtherWrites,
-		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
+		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2), readTurn: sched.NewSemaphore(1),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
 		peers: cfg.Peers,
 	}

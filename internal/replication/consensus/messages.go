@@ -83,28 +83,29 @@ func (r *replica) sendNotices() {
 }
 
 func (r *replica) transmit(m *pb.Message) {
-	to, lane, kind := cluster.NodeID(m.GetTo()), quickLane, byte(kindRaft)
-	if r.behind() {
-		kind = kindRaftSlow
-	}
-	switch m.GetType() {
-	case pb.MsgSnap:
+	switch kind := m.GetType(); {
+	case kind == pb.MsgSnap:
 		r.sendCheckpoint(m)
-		return
-	case pb.MsgApp, pb.MsgHeartbeat:
+	case (kind == pb.MsgApp || kind == pb.MsgHeartbeat) && r.host.peers.Pulses.Silent(cluster.NodeID(m.GetTo())):
 		// A leader that cannot hear a follower must not keep it from electing another.
-		if r.host.peers.Pulses.Silent(to) {
-			return
-		}
-		if m.GetType() == pb.MsgApp && r.group != cluster.ControlGroup {
-			lane = bulkLane
-		}
+	case kind == pb.MsgApp && r.deferAppend(m):
+	case r.behind():
+		r.host.sendRaft(r.group, kindRaftSlow, m)
+	default:
+		r.host.sendRaft(r.group, kindRaft, m)
 	}
-	message, _ := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(envelope(kind, r.group, proto.Size(m)), m)
-	r.host.net.Send(to, lane, message)
 }
 
-// receive handles one message. It drops what it cannot read, as the network might have.
+func (h *Host) sendRaft(group cluster.GroupID, kind byte, m *pb.Message) {
+	lane := quickLane
+	if m.GetType() == pb.MsgApp && group != cluster.ControlGroup {
+		lane = bulkLane
+	}
+	message, _ := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(envelope(kind, group, proto.Size(m)), m)
+	h.net.Send(cluster.NodeID(m.GetTo()), lane, message)
+}
+
+// receive handles one message, and waits for no replica. It drops what it cannot read, as the network might have.
 func (h *Host) receive(from cluster.NodeID, message []byte) {
 	if len(message) < envelopeBytes || h.ctx.Err() != nil {
 		return
@@ -118,9 +119,9 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 			h.wake.Notify()
 		}
 	case kindRaft, kindRaftSlow:
-		m := new(pb.Message)
-		if proto.Unmarshal(body, m) == nil && m.GetType() != pb.MsgSnap {
-			_ = h.with(group, func(r *replica) { r.step(m, message[0] == kindRaftSlow) })
+		m, senderBehind := new(pb.Message), message[0] == kindRaftSlow
+		if r, err := h.replica(group); err == nil && proto.Unmarshal(body, m) == nil && m.GetType() != pb.MsgSnap {
+			r.receive(letter{bytes: len(body), step: func() { r.step(m, senderBehind) }})
 		}
 	case kindDoubt:
 		h.DoubtLink(h.self)
@@ -138,29 +139,38 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 	case kindReport:
 		var rep report
 		if _, err := rep.UnmarshalMsg(body); err == nil {
-			h.noteVouch(group, rep)
-			_ = h.with(group, func(r *replica) {
-				r.reaskIfTold()
-				r.hearReport(from, rep)
-			})
+			h.hearReport(from, group, rep)
 		}
+	}
+}
+
+func (h *Host) hearReport(from cluster.NodeID, group cluster.GroupID, rep report) {
+	h.noteVouch(group, rep)
+	if r, err := h.replica(group); err == nil {
+		r.receive(letter{step: func() {
+			r.reaskIfTold()
+			r.hearReport(from, rep)
+		}})
 	}
 }
 
 // answer tells a restarted replica what this node knows of its group, whether or not it runs here.
 func (h *Host) answer(to cluster.NodeID, group cluster.GroupID, q question) {
+	h.mu.RLock()
+	r, stored := h.replicas[group], h.stored[group]
+	h.mu.RUnlock()
 	rep := report{Absent: true, Silent: true}
-	if err := h.with(group, func(r *replica) { rep = r.answer(to, q) }); err != nil {
-		h.mu.Lock()
-		stored, changing := h.stored[group], h.replicas[group] != nil
-		h.mu.Unlock()
-		if changing || h.ctx.Err() != nil {
-			return
-		}
-		if stored != nil {
-			rep = newStorage(h, group, stored).report()
-		}
+	if r != nil {
+		r.receive(letter{step: func() { rep = r.answer(to, q) }, then: func() { h.sendReport(to, group, q, rep) }})
+		return
 	}
+	if stored != nil {
+		rep = newStorage(h, group, stored).report()
+	}
+	h.sendReport(to, group, q, rep)
+}
+
+func (h *Host) sendReport(to cluster.NodeID, group cluster.GroupID, q question, rep report) {
 	rep.Nonce = q.Nonce
 	if h.reign != nil {
 		term := h.reign(group)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -166,17 +167,17 @@ func (r *replica) override(heir Succession) (*replica, error) {
 	}
 	// Every stored entry may have been acknowledged, so all of them count.
 	for err == nil && from < s.last().Index {
-		entries, _ := s.Entries(from+1, s.last().Index+1, cacheBytes)
-		err = context.Cause(h.ctx)
+		entries := slices.Clone(s.span(from+1, s.last().Index+1, cacheBytes))
+		err = cmp.Or(context.Cause(h.ctx), h.disk.Load(r.group, entries, nil))
 		if err != nil {
 			break
 		}
 		for _, e := range entries {
-			from, data = e.GetIndex(), e.Data
-			if e.GetType() != pb.EntryNormal {
+			from, data = e.Index, e.Data
+			if pb.EntryType(e.Type) != pb.EntryNormal {
 				data = nil
 			}
-			r.sm.Apply(from, e.GetTerm(), data)
+			r.sm.Apply(from, e.Term, data)
 		}
 	}
 	if err == nil && heir.Found != nil && s.last().Less(heir.FoundAt) {

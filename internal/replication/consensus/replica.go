@@ -14,6 +14,9 @@ import (
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
 
+// inflightBytes bounds the entries that a leader has sent to one follower without an answer.
+const inflightBytes = 16 << 20
+
 // replica is this node's part of one group. There is no main loop: whoever brings an event takes mu,
 // steps Raft and calls advance, which hands the resulting work to the network, the writer and the applier.
 type replica struct {
@@ -21,6 +24,7 @@ type replica struct {
 	group cluster.GroupID
 	sm    StateMachine
 	view  atomic.Pointer[view]
+	inbox inbox
 
 	owed time.Duration // the elapsed time of a tick that it missed; belongs to Run
 
@@ -57,6 +61,7 @@ type replica struct {
 	economy
 	election
 	leadership
+	catchingUp
 	applier
 	checkpoints
 }
@@ -69,7 +74,7 @@ func newReplica(h *Host, group cluster.GroupID, sm StateMachine, stored *raftlog
 	r.term, r.commit, r.role, r.leader = store.state.Term, cp.Position.Index, raft.StateFollower, 0
 	r.durable, r.checkpointAt = cp.Position.Index, r.host.rt.Now()
 	r.promised = r.term
-	r.tasked = sched.NewSignal()
+	r.tasked, r.backlogs = sched.NewSignal(), map[cluster.NodeID][]*unread{}
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:      uint64(r.host.self),
@@ -87,7 +92,7 @@ func newReplica(h *Host, group cluster.GroupID, sm StateMachine, stored *raftlog
 		MaxCommittedSizePerReady:  8 << 20,
 		MaxUncommittedEntriesSize: 128 << 20,
 		MaxInflightMsgs:           512,
-		MaxInflightBytes:          16 << 20,
+		MaxInflightBytes:          inflightBytes,
 	})
 	if err != nil {
 		panic(err) // the settings above are constant
@@ -174,7 +179,7 @@ func (r *replica) advance() {
 			case pb.MsgStorageAppend:
 				r.persist(m)
 			case pb.MsgStorageApply:
-				r.queueTask(task{entries: m})
+				r.queueTask(task{entries: r.claim(m)})
 			default:
 				r.sendRaft(m)
 			}
@@ -184,6 +189,7 @@ func (r *replica) advance() {
 		}
 	}
 	r.sendNotices()
+	r.store.standIns = nil
 	if r.inquiry != nil && !r.mustNotLead(r.store.last()) {
 		r.inquiry, r.minLast, r.callers = nil, raftlog.Position{}, nil
 	}
@@ -259,6 +265,10 @@ func (r *replica) deliver(messages []*pb.Message) {
 // do runs f under the lock and then advances, unless the replica has stopped.
 func (r *replica) do(f func()) bool {
 	r.mu.Lock()
+	return r.doAndUnlock(f)
+}
+
+func (r *replica) doAndUnlock(f func()) bool {
 	defer r.mu.Unlock()
 	if r.stopped || r.host.ctx.Err() != nil {
 		return false

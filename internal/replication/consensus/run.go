@@ -97,7 +97,7 @@ func (h *Host) Brace() {
 	h.Rouse()
 }
 
-// tickReplicas passes over a replica that is busy, perhaps reading the disk, so that pulses never wait for it.
+// tickReplicas passes over a replica that is busy, so that pulses never wait for it.
 func (h *Host) tickReplicas(elapsed time.Duration) time.Duration {
 	next, now := never, h.rt.Now()
 	for _, r := range h.all() {

@@ -17,6 +17,9 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 
 func TestSeedsRepeat(t *testing.T) { sim.Repeats(t, 5, torment) }
 
+// slowLogs, in a seed, makes reading the logs take time.
+const slowLogs = 1 << 40
+
 // torment runs groups of 1 to 5 replicas through faults, log truncation and membership changes.
 func torment(seed uint64) sim.Result {
 	var sizes []int
@@ -70,8 +73,14 @@ func torment(seed uint64) sim.Result {
 				r.move(g, pick(r, len(r.Machines))...)
 			})
 		}
+		if seed&slowLogs != 0 {
+			every(time.Second, func(*group) { r.Any().Disk.LogRead = w.Between(0, time.Millisecond<<w.Rand.IntN(9)) })
+		}
 		r.Torment(sim.Plan{For: 30 * time.Second, LoseData: sizes[0] > 1, Moments: []string{".checkpoint", ".log.tmp", ".log", "Chunk"}})
 		healed = true
+		for _, m := range r.Machines {
+			m.Disk.LogRead = 0
+		}
 		r.Await(90*time.Second, r.settled) // a node that kept failing is not given a lead for a minute
 		for _, g := range r.groups {
 			r.Await(time.Second, func() error { return r.propose(r.leader(g), g, 0, time.Second) })

@@ -27,6 +27,7 @@ type storage struct {
 
 	evicted     uint64 // entries up to this index have no Data in memory
 	cachedBytes int64
+	standIns    map[*pb.Entry]raftlog.Entry // those that Raft has got since it last had nothing ready
 
 	wantCheckpoint bool // a follower needs one with the present membership
 }
@@ -147,33 +148,50 @@ func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return hard, confStateOf(s.state.Checkpoint.Members), nil
 }
 
-// Entries implements raft.Storage. Raft panics on a read error, so that stops the host instead, and
-// yields entries without data, which a stopped host neither sends nor applies.
-func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	if lo <= s.base.Index {
-		return nil, raft.ErrCompacted
-	}
+// span returns the entries from lo to before hi that fit in maxSize, and at least one.
+func (s *storage) span(lo, hi, maxSize uint64) []raftlog.Entry {
 	found := s.entries[lo-s.base.Index-1 : hi-s.base.Index-1]
 	size := uint64(0)
 	for i, e := range found {
 		const framingBytes = 32
 		size += uint64(e.Size) + framingBytes
 		if size > maxSize && i > 0 {
-			found = found[:i]
-			break
+			return found[:i]
 		}
 	}
-	if lo <= s.evicted {
-		found = slices.Clone(found)
-		if err := s.host.disk.Load(s.group, found); err != nil {
-			s.host.stop(err)
-		}
+	return found
+}
+
+// Entries implements raft.Storage. It yields stand-ins for evicted entries: see unread.
+func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+	if lo <= s.base.Index {
+		return nil, raft.ErrCompacted
 	}
+	found := s.span(lo, hi, maxSize)
+	if lo <= s.evicted && s.standIns == nil {
+		s.standIns = map[*pb.Entry]raftlog.Entry{}
+	}
+	var zeros []byte
 	entries := make([]*pb.Entry, len(found))
 	for i, e := range found {
-		entries[i] = &pb.Entry{Term: new(e.Term), Index: new(e.Index), Type: pb.EntryType(e.Type).Enum(), Data: e.Data}
+		entries[i] = raftEntry(e)
+		if e.Index <= s.evicted {
+			if len(zeros) < int(e.Size) {
+				zeros = make([]byte, e.Size)
+			}
+			entries[i].Data, s.standIns[entries[i]] = zeros[:e.Size], e
+		}
 	}
 	return entries, nil
+}
+
+func (s *storage) isStandIn(e *pb.Entry) bool {
+	_, is := s.standIns[e]
+	return is
+}
+
+func raftEntry(e raftlog.Entry) *pb.Entry {
+	return &pb.Entry{Term: new(e.Term), Index: new(e.Index), Type: pb.EntryType(e.Type).Enum(), Data: e.Data}
 }
 
 // Term implements raft.Storage.

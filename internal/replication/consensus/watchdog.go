@@ -124,6 +124,9 @@ func (h *Host) look() (oldest *Stall) {
 	if h.lookAtOtherWrites(leniency) {
 		note(&h.storing, "its disk does not finish a write")
 	}
+	if h.reading.look(0, leniency) {
+		note(&h.reading, "its disk does not finish a read")
+	}
 	if h.ticking.look(0, leniency) {
 		note(&h.ticking, "it sends no heartbeats")
 	}

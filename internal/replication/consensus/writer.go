@@ -192,11 +192,15 @@ func (h *Host) trim() {
 
 // firstSegment returns the oldest segment that the replica needs.
 func (r *replica) firstSegment() uint64 {
-	switch {
-	case r.replacing > 0:
+	if r.replacing > 0 {
 		return 0 // it has dropped entries that still count on the disk
-	case len(r.store.entries) > 0 && r.store.entries[0].Segment > 0:
-		return r.store.entries[0].Segment
 	}
-	return math.MaxUint64
+	first := uint64(math.MaxUint64)
+	if len(r.store.entries) > 0 && r.store.entries[0].Segment > 0 {
+		first = r.store.entries[0].Segment
+	}
+	for _, u := range r.pinning {
+		first = min(first, u.stored[0].Segment)
+	}
+	return first
 }

@@ -132,7 +132,7 @@ func TestABadSectorIsDamageAndAShortageIsNot(t *testing.T) {
 		_, checkpointErr := l.ReadCheckpoint(5, 9)
 		cfg.FS = refusingFS{cfg.FS, errno, []string{".log"}}
 		_, _, openErr := Open(cfg)
-		for what, err := range map[string]error{"Open": openErr, "Load": l.Load(5, entries), "ReadCheckpoint": checkpointErr} {
+		for what, err := range map[string]error{"Open": openErr, "Load": l.Load(5, entries, nil), "ReadCheckpoint": checkpointErr} {
 			if err == nil || errors.Is(err, ErrDamaged) != want {
 				t.Errorf("%v: %s gave %v", errno, what, err)
 			}

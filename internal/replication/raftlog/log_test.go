@@ -73,8 +73,8 @@ func TestReopenedLogEqualsAModel(t *testing.T) {
 		for g, want := range model {
 			got := groups[cluster.GroupID(g)]
 			from := rng.IntN(len(want))
-			check(t, l.Load(cluster.GroupID(g), got.Entries[from:]))
-			check(t, l.Load(cluster.GroupID(g), got.Entries))
+			check(t, l.Load(cluster.GroupID(g), got.Entries[from:], nil))
+			check(t, l.Load(cluster.GroupID(g), got.Entries, nil))
 			if got.State.Term != term || !sameEntries(got.Entries, want) {
 				t.Fatalf("group %d differs after term %d", g, term)
 			}
@@ -150,7 +150,7 @@ func TestLostSegments(t *testing.T) {
 		if _, _, err := Open(l.cfg); !errors.Is(err, ErrDamaged) {
 			t.Errorf("%s: Open gave %v, want damage", name, err)
 		}
-		if err := l.Load(0, entries); !errors.Is(err, ErrDamaged) {
+		if err := l.Load(0, entries, nil); !errors.Is(err, ErrDamaged) {
 			t.Errorf("%s: Load gave %v, want damage", name, err)
 		}
 	}
@@ -198,7 +198,7 @@ func FuzzOpen(f *testing.F) {
 		l, groups, err := openSegment(t, append(must(readFile(l.cfg.FS, l.segmentPath(1))), tail...))
 		if err == nil {
 			for id, g := range groups {
-				_ = l.Load(id, g.Entries)
+				_ = l.Load(id, g.Entries, nil)
 			}
 		}
 	})

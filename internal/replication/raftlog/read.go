@@ -14,13 +14,17 @@ import (
 )
 
 // Load fills in the Data of written entries that lack it. They must be in log order.
-func (l *Log) Load(group cluster.GroupID, entries []Entry) error {
+// reading, if set, sees each before it is read.
+func (l *Log) Load(group cluster.GroupID, entries []Entry, reading func(*Entry)) error {
 	c := cursor{log: l}
 	defer c.close()
 	for i := range entries {
 		e := &entries[i]
 		if e.Data != nil || e.Size == 0 {
 			continue
+		}
+		if reading != nil {
+			reading(e)
 		}
 		err := c.seek(e)
 		if err == nil {
