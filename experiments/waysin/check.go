@@ -33,8 +33,12 @@ func (c *cluster) check(ctx context.Context, f *fleet.Fleet, number int, start, 
 	if *victoria != "" {
 		return c.checkVictoria(ctx, f.Series(number), t, v)
 	}
-	for k := 0; k < len(t) && remoteWrite(); k++ {
-		t[k] -= t[k] % 1e6
+	from := start
+	if remoteWrite() {
+		from -= 1e6
+		for k := range t {
+			t[k] -= t[k] % 1e6
+		}
 	}
 	var answer struct {
 		Series []struct {
@@ -43,7 +47,7 @@ func (c *cluster) check(ctx context.Context, f *fleet.Fleet, number int, start, 
 		} `json:"series"`
 	}
 	name := f.Series(number).String()
-	if err := c.call(ctx, "/api/v1/chart", map[string]any{"series": []string{name}, "start": start - 1e6, "end": end, "points": len(t) + 3}, &answer); err != nil {
+	if err := c.call(ctx, "/api/v1/chart", map[string]any{"series": []string{name}, "start": from, "end": end, "points": len(t) + 3}, &answer); err != nil {
 		return err
 	}
 	if len(answer.Series) != 1 || !slices.Equal(answer.Series[0].T, t) || !slices.Equal(answer.Series[0].V, v) {

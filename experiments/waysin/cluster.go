@@ -18,6 +18,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const sharedToken = "a-token-for-this-measurement"
@@ -76,7 +78,7 @@ func startCluster(ctx context.Context) (c *cluster, err error) {
 		}
 	}
 	time.Sleep(time.Second)
-	if out, err := exec.CommandContext(ctx, *binary, "create", "--nodes", strconv.Itoa(*nodes), "--url", c.url, "--token", sharedToken).CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(ctx, *binary, "create", "--nodes", strconv.Itoa(*nodes), "--groups", strconv.Itoa(*groups), "--url", c.url, "--token", sharedToken).CombinedOutput(); err != nil {
 		return c, fmt.Errorf("create: %w: %s", err, out)
 	}
 	time.Sleep(2 * time.Second)
@@ -149,9 +151,10 @@ func (c *cluster) figures(file, after string) (all [][]int64) {
 }
 
 func (c *cluster) cpu() (sum time.Duration) {
-	const user, system, tick = 11, 12, 10 * time.Millisecond
-	for _, stat := range c.figures("stat", ") ") {
-		sum += time.Duration(stat[user]+stat[system]) * tick
+	for _, node := range c.processes {
+		var used unix.Timespec
+		_ = unix.ClockGettime(int32(^node.Process.Pid<<3|2), &used) // as clock_getcpuclockid names it; a node that has ended fails the requests
+		sum += time.Duration(used.Nano())
 	}
 	return sum
 }

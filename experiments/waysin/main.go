@@ -22,6 +22,7 @@ var (
 	victoria = flag.String("victoria", "", "measure this VictoriaMetrics program in place of the nodes")
 	cpus     = flag.String("cpus", "", "run the nodes on these, as for taskset")
 	nodes    = flag.Int("nodes", 3, "in the cluster")
+	groups   = flag.Int("groups", 0, "home groups, if not as many as usual")
 	history  = flag.Duration("backfill", 0, "load so much history as fast as it is taken, in place of live points")
 	order    = flag.String("order", "oldest", "of a backfill, as for shardline bench --lines")
 	gateways = flag.Int("gateways", 0, "send live points through only so many nodes")
@@ -57,6 +58,9 @@ func run(ctx context.Context) error {
 	turbines, err := fleet.New(*kind, *devices, *seed)
 	if err != nil {
 		return err
+	}
+	if *live > 0 {
+		return liveWeek(ctx, turbines)
 	}
 	c, err := startCluster(ctx)
 	defer c.stop()
