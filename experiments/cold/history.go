@@ -9,7 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
-// history is a series in weekly files.
+// history is a series in files of one window each.
 type history struct {
 	files                    [][]byte
 	first, last              int64
@@ -21,7 +21,8 @@ type history struct {
 func store(t []int64, v []float64) *history {
 	h := &history{first: t[0], last: t[len(t)-1], points: len(t)}
 	for len(t) > 0 {
-		n := slice.Search(t, (t[0]/(7*day)+1)*7*day)
+		length := *window * day
+		n := slice.Search(t, origin+((t[0]-origin)/length+1)*length)
 		var b slice.Builder
 		b.Add(1, t[:n], v[:n])
 		data := b.Finish()
@@ -34,7 +35,7 @@ func store(t []int64, v []float64) *history {
 	return h
 }
 
-// draw makes a chart with each week as a piece.
+// draw makes a chart with each file as a piece.
 func (h *history) draw(spec *stitch.Spec, cold bool) (cost tally) {
 	var runs []slice.Run
 	var disks []*disk

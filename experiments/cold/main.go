@@ -5,11 +5,13 @@
 package main
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"os"
+	"runtime/pprof"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,6 +39,9 @@ var (
 	churn   = flag.Bool("churn", false, "the cache keeps nothing from one question to the next")
 	price   = flag.Int("price", 32, "the KiB that cost as much as one more read; 128 for an object store")
 	weeks   = flag.Int64("weeks", 14, "of history")
+	window  = flag.Int64("window", 7, "days in a file")
+	tries   = flag.Int("tries", 9, "times that each chart is timed; the quickest counts")
+	profile = flag.String("profile", "", "write a CPU profile to this file; charts have the label SERIES@DAYS")
 	retime  = flag.Bool("retime", false, "speed a CSV file up to about 1 Hz, and repeat it")
 	workers = flag.Int("workers", 8, "series at a time")
 	each    = flag.Bool("each", true, "print a row for each series, and not only the mean")
@@ -54,6 +59,10 @@ func must[T any](x T, err error) T {
 
 func main() {
 	flag.Parse()
+	if *profile != "" {
+		must(0, pprof.StartCPUProfile(must(os.Create(*profile))))
+		defer pprof.StopCPUProfile()
+	}
 	all := list(strings.Split(*names, ","))
 	rows, turns := make([]row, len(all)), make(chan struct{}, *workers)
 	var wg sync.WaitGroup
@@ -111,17 +120,24 @@ func measure(s source) row {
 			for k, x := range []int{cold.bytes / 1000, cold.reads, cold.chain, cold.edge, cold.mean, cold.whole} {
 				sum[k] += float64(x) / float64(*charts)
 			}
-			least := time.Hour // of a few tries, as the machine may be busy
-			for range 9 {
-				began := time.Now()
-				h.draw(spec, false)
-				least = min(least, time.Since(began))
-			}
-			took = append(took, least)
+			pprof.Do(context.Background(), pprof.Labels("chart", s.name+"@"+d), func(context.Context) {
+				took = append(took, h.time(spec))
+			})
 		}
 		slices.Sort(took)
 		sum[6] = float64(took[len(took)/2]) / float64(*points)
 		r = append(r, sum...)
 	}
 	return r
+}
+
+// time returns the quickest of a few tries, as the machine may be busy.
+func (h *history) time(spec *stitch.Spec) time.Duration {
+	least := time.Hour
+	for range *tries {
+		began := time.Now()
+		h.draw(spec, false)
+		least = min(least, time.Since(began))
+	}
+	return least
 }
