@@ -56,7 +56,7 @@ func liveWeek(ctx context.Context, turbines *fleet.Fleet) error {
 	}
 
 	var posting, afterwards cost
-	meter := c.newMeter(ctx)
+	meter, charts := c.newMeter(ctx), newDashboards(turbines)
 	for now := start; now < end; {
 		for sealAt := min(end, now+int64(*sealEvery)); now < sealAt; {
 			now = min(sealAt, now+int64(*every))
@@ -71,6 +71,10 @@ func liveWeek(ctx context.Context, turbines *fleet.Fleet) error {
 		}
 		c.awaitRest(briefRest)
 		afterwards.add(meter.read())
+		if err := charts.afterSeal(ctx, c, start, now); err != nil {
+			return err
+		}
+		meter.read() // dashboards are counted apart
 	}
 	for _, later := range []time.Duration{time.Minute, 20 * time.Minute, 2 * time.Hour} { // for merges that wait for the clock
 		clock.set(end + int64(later))
@@ -91,6 +95,7 @@ func liveWeek(ctx context.Context, turbines *fleet.Fleet) error {
 	fmt.Println("seals and the rest:", afterwards.per(points))
 	posting.add(afterwards)
 	fmt.Println("in all:            ", posting.per(points))
+	charts.report()
 	return checkWeek(ctx, c, turbines, start, end)
 }
 
