@@ -42,7 +42,7 @@ const (
 	Finished
 )
 
-// Exception puts a group's files of one window elsewhere than the rule of placement would, to even out the disks.
+// Exception puts a group's files of one anchor (see Span) elsewhere than the rule of placement would, to even out the disks.
 type Exception struct {
 	Group   GroupID
 	Window  int64

@@ -12,6 +12,12 @@ func (t *Topology) Raise(v Version) {
 	if !t.Has(Version6) && v >= Version6 {
 		t.dropStaleFields()
 	}
+	if !t.Has(Version7) && v >= Version7 { // these were made for windows that lie apart from their spans
+		t.SharedBefore, t.Exceptions = nil, nil
+		if t.Cells != nil {
+			t.Cells.Away = nil
+		}
+	}
 	t.FormerRetention, t.ClusterVersion = t.FormerReading(), v
 }
 

@@ -92,7 +92,7 @@ type Topology struct {
 	RestoreEndedBy uint64 `msg:",omitempty"`
 
 	// SharedBefore has, for each group, the first window that must have holders of its own. Those from 1970 until then
-	// share theirs. Replace the list rather than change it.
+	// share theirs. Replace the list rather than change it. It is empty from Version7 on.
 	SharedBefore []int64
 
 	FirstGroups int  // how many the cluster was born with; zero if an older release made it and none has split

@@ -6,8 +6,8 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// A cell's halves take turns, so one half would have all of a series that skips every other window, and six nodes allow
-// no other way. One window of such a series therefore lies away, on the same half of the next cell.
+// A cell's halves take turns, so one half would have all of a series that skips every other span, and six nodes allow
+// no other way. One span of such a series therefore lies away, on the same half of the next cell.
 
 // LongSeries is the fewest windows of a series for which one is sent away. Sparse series lie on one half by chance, and
 // with fewer windows so many of them would that cells would no longer keep charts on few nodes.
@@ -16,13 +16,14 @@ const LongSeries = 8
 // SendAway changes the cell of each share that is Confining, in an unpublished topology.
 func SendAway(t *cluster.Topology, shares []Share) {
 	var away []cluster.GroupWindow
-	for _, s := range shares {
+	h := NewHolders(t)
+	for _, s := range h.byAnchor(shares) {
 		if w := (cluster.GroupWindow{Group: s.Group, Window: s.Window}); slices.Contains(t.Cells.Away, w) != s.Confining {
 			away = append(away, w)
 		}
 		if s.Confining { // these were made for its former holders
 			t.Exceptions = slices.DeleteFunc(slices.Clone(t.Exceptions), func(e cluster.Exception) bool {
-				return e.Group == s.Group && s.Window-1 <= e.Window && e.Window <= s.Window+1
+				return e.Group == s.Group && (e.Window == s.Window || slices.Contains(h.beside(s.Window), e.Window))
 			})
 		}
 	}

@@ -89,7 +89,7 @@ func newBalancer(t *cluster.Topology, shares []Share) *balancer {
 		Holders: NewHolders(t), held: make([][]sized, len(t.Nodes)+1), load: make([]float64, len(t.Nodes)+1),
 		inWindow: map[nodeWindow]float64{},
 	}
-	for _, share := range shares {
+	for _, share := range b.byAnchor(shares) {
 		s := sized{place{share.Group, share.Window}, float64(share.Bytes)}
 		b.shares = append(b.shares, s)
 		for _, n := range b.Of(s.group, s.window) {
@@ -153,11 +153,11 @@ func (b *balancer) bestMove(from cluster.NodeID, order []cluster.NodeID) (best s
 	return best, to
 }
 
-// takers returns the emptiest nodes that may hold from's copy of a share. None has the group's window before or
+// takers returns the emptiest nodes that may hold from's copy of a share. None has the group's span before or
 // after, so that a series stays spread.
 func (b *balancer) takers(s sized, from cluster.NodeID, order []cluster.NodeID) (takers []cluster.NodeID) {
 	others := slices.DeleteFunc(b.Of(s.group, s.window), func(n cluster.NodeID) bool { return n == from })
-	neighbours := slices.Concat(b.Of(s.group, s.window-1), b.Of(s.group, s.window+1))
+	neighbours := b.neighbours(s.place)
 	for _, n := range order {
 		if len(takers) == takersTried || b.load[n] >= b.mean || b.load[n]+s.bytes >= b.load[from] {
 			break

@@ -9,14 +9,14 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// fleetShares deals devices to groups at random, and gives them 13 windows.
+// fleetShares deals devices to groups at random, and gives them 13 times as many windows as lie together.
 func fleetShares(rng *rand.Rand, top *cluster.Topology, devices int) (shares []Share) {
 	sizes := make([]int64, len(top.Groups))
 	for range devices {
 		sizes[rng.IntN(len(sizes))] += 60e6 + rng.Int64N(30e6)
 	}
 	for g, size := range sizes {
-		for w := int64(0); w < 13 && size > 0; w++ {
+		for w := int64(0); w < 13*windowsTogether(top) && size > 0; w++ {
 			shares = append(shares, Share{Group: cluster.GroupID(g), Window: 2900 + w, Bytes: size})
 		}
 	}
@@ -45,8 +45,8 @@ func TestFullestDiskIsNearTheMean(t *testing.T) {
 				if !slices.Contains(before.Of(s.Group, s.Window), n) {
 					moved += float64(s.Bytes)
 				}
-				if slices.Contains(after.Of(s.Group, s.Window+1), n) {
-					t.Errorf("%v: node %d holds %+v and the next window", size, n, s)
+				if slices.Contains(after.Of(s.Group, s.Window+cluster.SpanStep), n) {
+					t.Errorf("%v: node %d holds %+v and the next span", size, n, s)
 				}
 			}
 		}

@@ -14,21 +14,21 @@ import (
 const testWindows = 13
 
 func placedLayout(nodes, domains int) *cluster.Topology {
-	return NewPlacedTopology(1, newLayout(nodes, domains).Nodes, DefaultGroups(nodes), DefaultSlice, "farm")
+	return NewPlacedTopology(1, layout(nodes, domains).Nodes, DefaultGroups(nodes), DefaultSlice, "farm")
 }
 
-// checkCells fails unless all copies span the domains, and no node has two windows in a row. Without faults, a group must lie in its cell.
+// checkCells fails unless all copies span the domains, and no node has two spans in a row. Without faults, a group must lie in its cell.
 func checkCells(t *testing.T, top *cluster.Topology, faultless bool) {
 	t.Helper()
 	h := NewHolders(top)
 	for _, g := range top.GroupIDs()[1:] {
 		checkCopies(t, top, top.Groups[g].Replicas)
 		used := top.Groups[g].Replicas
-		for w := int64(-2); w < 4; w++ {
+		for w := -2 * h.together; w < 4*h.together; w++ {
 			holders := h.Of(g, w)
 			checkCopies(t, top, holders)
-			if slices.ContainsFunc(h.Of(g, w+1), func(n cluster.NodeID) bool { return slices.Contains(holders, n) }) {
-				t.Fatalf("group %d has window %d on %v, and the next on %v", g, w, holders, h.Of(g, w+1))
+			if slices.ContainsFunc(h.Of(g, w+h.together), func(n cluster.NodeID) bool { return slices.Contains(holders, n) }) {
+				t.Fatalf("group %d has window %d on %v, and the next on %v", g, w, holders, h.Of(g, w+h.together))
 			}
 			used = slices.Concat(used, holders)
 		}

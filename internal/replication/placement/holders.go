@@ -27,8 +27,8 @@ const (
 // depend on node IDs alone, so a change of members moves few files. They know nothing of sizes, so the topology
 // may list exceptions: see Balance.
 //
-// A chart of small windows is nearly all calls, and spreading them gains nothing. So a stretch of a group's windows counts as
-// one on each side, until it has a large window, or a series that lies on one side only: see Spread.
+// From Version7 on, the four windows of a span all lie where one of them would: see Anchor. Before that, a stretch of
+// small windows counts as one on each side, until it has a large window, or a series that lies on one side only: see Spread.
 //
 // In a cluster that has cells, the sides only supply stand-ins: see inCell.
 //
@@ -37,6 +37,7 @@ type Holders struct {
 	*draw
 
 	active       []bool // by node
+	together     int64  // windows
 	exceptions   map[place][]cluster.NodeID
 	sharedBefore []int64
 	cells        *cluster.Cells // nil unless it has trios
@@ -81,7 +82,7 @@ func drawAfter(former *Holders, t *cluster.Topology) *draw {
 }
 
 func holdersAfter(former *Holders, t *cluster.Topology) *Holders {
-	h := &Holders{draw: drawAfter(former, t), sharedBefore: t.SharedBefore}
+	h := &Holders{draw: drawAfter(former, t), together: windowsTogether(t), sharedBefore: t.SharedBefore}
 	if CellCount(t) > 0 {
 		h.cells, h.away = t.Cells, map[place]bool{}
 		for _, w := range t.Cells.Away {
@@ -113,6 +114,7 @@ func (h *Holders) All() []cluster.NodeID { return h.nodes }
 // byRule returns the active nodes, in different domains, that should hold a group's files for a window.
 // With too few domains, the copies span all that there are. While nodes are awaited, only they have stand-ins.
 func (h *Holders) byRule(group cluster.GroupID, window int64) []cluster.NodeID {
+	window = h.Anchor(window)
 	if h.cells != nil {
 		return h.inCell(group, window)
 	}

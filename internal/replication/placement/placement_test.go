@@ -12,17 +12,21 @@ import (
 )
 
 // layout makes a cluster whose nodes are dealt out to so many domains.
-// layout returns a cluster all of whose windows are large, or that an older release has made.
 func layout(nodes, domains int) *cluster.Topology {
-	t := newLayout(nodes, domains)
+	return layoutAt(cluster.NewestVersion, nodes, domains)
+}
+
+// oldLayout returns a cluster at version 6, all of whose windows are large.
+func oldLayout(nodes, domains int) *cluster.Topology {
+	t := layoutAt(cluster.Version6, nodes, domains)
 	t.SharedBefore = nil
 	return t
 }
 
-func newLayout(nodes, domains int) *cluster.Topology {
+func layoutAt(version cluster.Version, nodes, domains int) *cluster.Topology {
 	list := make([]cluster.Node, nodes)
 	for i := range list {
-		list[i].Domain = fmt.Sprint(i % domains)
+		list[i].Domain, list[i].Newest = fmt.Sprint(i%domains), version
 	}
 	return NewTopology(1, list, DefaultGroups(nodes), DefaultSlice)
 }
@@ -132,14 +136,18 @@ func TestNewNodeTakesOnlyItsShareOfReplicas(t *testing.T) {
 
 func TestNoNodeHoldsEveryWindow(t *testing.T) {
 	for _, size := range [][2]int{{4, 4}, {5, 5}, {6, 6}, {6, 3}, {7, 7}, {9, 3}, {17, 3}, {17, 17}, {48, 48}, {1000, 50}} {
-		run, small, grown := 2, newLayout(size[0], size[1]), newLayout(size[0], size[1])
+		run, small, grown := 2, layoutAt(cluster.Version6, size[0], size[1]), layoutAt(cluster.Version6, size[0], size[1])
 		if size[0] < 6 {
 			run = 4
 		}
 		for g := range grown.SharedBefore {
 			grown.SharedBefore[g] = int64(3 * g)
 		}
-		for _, h := range []*Holders{NewHolders(layout(size[0], size[1])), NewHolders(small), NewHolders(grown)} {
+		for _, top := range []*cluster.Topology{oldLayout(size[0], size[1]), small, grown, layout(size[0], size[1])} {
+			h := NewHolders(top)
+			if h.together > 1 {
+				run = cluster.SpanStep + 1
+			}
 			for g := range cluster.GroupID(16) {
 				for first := int64(-4); first < 2*stretch+4; first++ {
 					always := h.Of(g, first)
@@ -157,7 +165,7 @@ func TestNoNodeHoldsEveryWindow(t *testing.T) {
 
 func TestSmallWindowsShareHoldersUntilOneIsLarge(t *testing.T) {
 	const first = 100 * stretch
-	top := newLayout(1000, 50)
+	top := layoutAt(cluster.Version6, 1000, 50)
 	nodesOf := func(group cluster.GroupID, from, to int64) int {
 		h, seen := NewHolders(top), map[cluster.NodeID]bool{}
 		for w := from; w < to; w++ {
@@ -227,23 +235,26 @@ func TestHoldersAreEvenAndStable(t *testing.T) {
 	}
 }
 
-func TestYearSpreadsOverTheWholeCluster(t *testing.T) {
-	h, seen := NewHolders(layout(300, 50)), map[cluster.NodeID]bool{}
-	for w := range int64(301) {
-		for _, n := range h.Of(5, w) {
-			seen[n] = true
+// The holders repeat after 256 windows, or 64 spans of four. So many trios drawn by chance cover 277 and 142 nodes.
+func TestHistorySpreadsOverTheWholeCluster(t *testing.T) {
+	for least, top := range map[int]*cluster.Topology{265: oldLayout(300, 50), 135: layout(300, 50)} {
+		h, seen := NewHolders(top), map[cluster.NodeID]bool{}
+		for w := range int64(301) {
+			for _, n := range h.Of(5, w) {
+				seen[n] = true
+			}
 		}
-	}
-	if len(seen) < 265 {
-		t.Errorf("a year is on %d of 300 nodes", len(seen))
+		if len(seen) < least {
+			t.Errorf("at version %d, history is on %d of 300 nodes", top.InUse(), len(seen))
+		}
 	}
 }
 
-// An upgrade moves no file in a cluster of up to 128 nodes. The digest is from release 0.1.0.
+// Below version 7, an upgrade moves no file in a cluster of up to 128 nodes. The digest is from release 0.1.0.
 func TestHoldersAreThoseOfTheFirstRelease(t *testing.T) {
 	digest := xxhash.New()
 	for _, size := range [][2]int{{1, 1}, {3, 3}, {6, 6}, {7, 2}, {48, 48}, {100, 5}, {128, 50}} {
-		top := layout(size[0], size[1])
+		top := oldLayout(size[0], size[1])
 		h := NewHolders(top)
 		for g := range cluster.GroupID(len(top.Groups)) {
 			for w := range int64(40) {

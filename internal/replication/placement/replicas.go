@@ -34,7 +34,9 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 		t.Nodes[i].ID, t.Nodes[i].Newest = cluster.NodeID(i+1), cmp.Or(nodes[i].Newest, cluster.NewestVersion)
 	}
 	t.ClusterVersion, t.FixedGroups = t.Common(), groups != DefaultGroups(len(activeNodes(t)))
-	t.SharedBefore = slices.Repeat([]int64{math.MaxInt64}, groups)
+	if !t.Has(cluster.Version7) {
+		t.SharedBefore = slices.Repeat([]int64{math.MaxInt64}, groups)
+	}
 	p := newPlanner(t)
 	for _, g := range t.GroupIDs() {
 		for range p.places(g) {

@@ -29,7 +29,7 @@ func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
 // goRound gives a stand-in to each holder that is short of space, unless it is among those that have the file already.
 // A stand-in has the file or else more space, and leaves the copies in as many domains.
 //
-// A series must stay spread, so a holder of the window before or after stands in only if two holders are short. With one,
+// A series must stay spread, so a holder of the span before or after stands in only if two holders are short. With one,
 // a file can be made without it.
 func (h *Holders) goRound(holders []cluster.NodeID, at place, have []cluster.NodeID) []cluster.NodeID {
 	if h.countShort(holders) == 0 {
@@ -69,15 +69,16 @@ func (h *Holders) replaceShort(holders, have, standIns []cluster.NodeID) {
 	}
 }
 
-// standIns returns all nodes, best first, with those of the window's own side before the others. The neighbours hold the window
+// standIns returns all nodes, best first, with those of the window's own side before the others. The neighbours hold the span
 // before or after it, and take turns.
 func (h *Holders) standIns(at place) (apart, neighbours []cluster.NodeID) {
 	h.split.Do(h.drawSides)
+	at.window = h.Anchor(at.window)
 	side := uint64(at.window) & 1
 	if h.cells != nil {
 		side ^= uint64(at.group) & 1
 	}
-	neighbours = slices.Concat(h.byRule(at.group, at.window-1), h.byRule(at.group, at.window+1))
+	neighbours = h.neighbours(at)
 	slices.Sort(neighbours)
 	neighbours = slices.Compact(neighbours)
 	sides, seed := h.sides[at.group], hash(uint64(at.group), uint64(at.window))

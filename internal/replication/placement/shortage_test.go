@@ -16,7 +16,7 @@ func TestNoStandInHoldsAWholeSeries(t *testing.T) {
 			name := fmt.Sprint("n", i)
 			members = append(members, cluster.Node{Name: name, Addr: name, Domain: name})
 		}
-		inARow := int64(2)
+		inARow := int64(cluster.SpanStep + 1)
 		if nodes < 6 {
 			inARow = 4
 		}

@@ -24,7 +24,7 @@ func checkSpared(t *testing.T, top *cluster.Topology, when string) {
 }
 
 func TestTheVotersOfALargeClusterHaveNoOtherWork(t *testing.T) {
-	for _, born := range []func(int, int) *cluster.Topology{newLayout, placedLayout} {
+	for _, born := range []func(int, int) *cluster.Topology{layout, placedLayout} {
 		top := born(199, 3)
 		if top.Spared() != nil {
 			t.Fatal("199 nodes spare their voters")
@@ -39,7 +39,7 @@ func TestTheVotersOfALargeClusterHaveNoOtherWork(t *testing.T) {
 			checkSpared(t, top, "with a former voter "+state.String())
 		}
 	}
-	checkSpared(t, newLayout(200, 3), "in a new cluster")
+	checkSpared(t, layout(200, 3), "in a new cluster")
 }
 
 func TestALayoutThatFollowsAnotherIsLikeANewOne(t *testing.T) {

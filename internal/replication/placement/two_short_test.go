@@ -20,9 +20,9 @@ func TestNoStandInForTwoShortHoldersHasTwoWindowsInARow(t *testing.T) {
 	h := layout.Around(Shortage{usual[0]: 1, usual[1]: 1}).Holders
 	var broken error
 	for _, node := range h.Of(0, 0) {
-		if slices.Contains(h.Of(0, 1), node) {
-			broken = fmt.Errorf("node %d holds windows 0 and 1", node)
+		if slices.Contains(h.Of(0, cluster.SpanStep), node) {
+			broken = fmt.Errorf("node %d holds windows 0 and 4", node)
 		}
 	}
-	knownbug.Expect(t, "stand_in_for_two_holds_whole_series", broken, "node [1-6] holds windows 0 and 1")
+	knownbug.Expect(t, "stand_in_for_two_holds_whole_series", broken, "node [1-6] holds windows 0 and 4")
 }

@@ -57,3 +57,15 @@ func (l *Layout) wantedByRule(ref *cluster.FileRef, window int64, copies int) []
 func (l *Layout) Serves(node cluster.NodeID) bool {
 	return int(node) > len(l.Nodes) || l.Nodes[node-1].State == cluster.Active || l.Nodes[node-1].State == cluster.Draining
 }
+
+// Beside returns the holders of a new slice, in a window whose slices lie on some nodes now. Those are the rule's, unless
+// that would part the slice from the others, and the present ones can take it as safely.
+func (l *Layout) Beside(present []cluster.NodeID, group cluster.GroupID, window int64) []cluster.NodeID {
+	h := l.Holders
+	wanted := h.Of(group, window)
+	unfit := func(n cluster.NodeID) bool { return slices.Contains(wanted, n) || !slices.Contains(h.nodes, n) || h.short[n] > 0 }
+	if len(present) != len(wanted) || slices.ContainsFunc(present, unfit) || !h.enough(present) {
+		return wanted
+	}
+	return slices.Clone(present)
+}

@@ -39,11 +39,11 @@ func TestDisksAreEvenedOutUnderFaults(t *testing.T) {
 	}
 }
 
-// Only over 16 nodes do small windows share their holders, so that one lost node takes many of a group's files.
+// Only below version 7, and over 16 nodes, do small windows share their holders, so that one lost node takes many of a group's files.
 func TestSharedHoldersKeepThePromisesUnderFaults(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 2, windows: 24} }, func(r *rig) {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 2, windows: 24, release: cluster.Version6} }, func(r *rig) {
 			for range 60 {
 				r.writeSome()
 			}
@@ -71,7 +71,7 @@ func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
 	const windows = 24
 	for _, every := range []int{1, 2} {
 		sim.Seeds(t, 2, func(seed uint64) sim.Result {
-			return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 1, windows: windows} }, func(r *rig) {
+			return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 1, windows: windows, release: cluster.Version6} }, func(r *rig) {
 				var points []point
 				for w := range windows / every {
 					points = append(points, point{key{r.ledger.series[0], sim.Epoch.Add(-time.Duration(every*w+1) * history / windows).UnixNano()}, 1})

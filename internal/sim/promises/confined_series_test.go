@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
@@ -33,7 +34,7 @@ func TestNoNodeOfACellKeepsASeriesThatSkipsWindows(t *testing.T) {
 			of, at := r.someSeries(), sim.Epoch.Add(-r.World.Between(0, 2*time.Hour))
 			var points []point
 			for range placement.LongSeries + r.World.Rand.IntN(3) {
-				at = at.Add(-time.Duration(2+2*r.World.Rand.IntN(3)) * time.Hour)
+				at = at.Add(-time.Duration(2+2*r.World.Rand.IntN(3)) * cluster.SpanStep * time.Hour)
 				points = append(points, point{key{of, at.UnixNano()}, 1})
 			}
 			r.Must(r.write(r.Any(), points))

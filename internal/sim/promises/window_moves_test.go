@@ -50,8 +50,14 @@ func (r *rig) sealDevices(devices int, offset int64) {
 	r.sealVia(r.Any())
 }
 
-// moveAWindow slowly drains the three holders of a window of many slices, and says whether those were ever apart.
-func moveAWindow(seed uint64, meanwhile func(*rig), report func(*rig, error)) sim.Result {
+func drainAll(t *cluster.Topology, leavers []cluster.NodeID) {
+	for _, id := range leavers {
+		t.Nodes[id-1].State = cluster.Draining
+	}
+}
+
+// moveAWindow slowly takes a window of many slices from its three holders, and says whether those were ever apart.
+func moveAWindow(seed uint64, order func(*cluster.Topology, []cluster.NodeID), meanwhile func(*rig), report func(*rig, error)) sim.Result {
 	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: 1, window: 24 * time.Hour} }, func(r *rig) {
 		r.sealDevices(150, 0)
 		r.Sleep(time.Minute)
@@ -66,9 +72,7 @@ func moveAWindow(seed uint64, meanwhile func(*rig), report func(*rig, error)) si
 		}
 		r.surely(func(ctx context.Context, n *node.Node) error {
 			return n.Control.Edit(ctx, func(t *cluster.Topology) error {
-				for _, id := range leavers {
-					t.Nodes[id-1].State = cluster.Draining
-				}
+				order(t, leavers)
 				return nil
 			})
 		})
@@ -94,7 +98,7 @@ func moveAWindow(seed uint64, meanwhile func(*rig), report func(*rig, error)) si
 func TestTheSlicesOfAWindowMoveAsOne(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return moveAWindow(seed, func(*rig) {}, (*rig).Must)
+		return moveAWindow(seed, drainAll, func(*rig) {}, (*rig).Must)
 	})
 }
 
@@ -105,7 +109,7 @@ func TestASliceThatIsSealedDuringAMoveLiesWithItsWindow(t *testing.T) {
 		broken error
 	)
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
-		return moveAWindow(seed, func(r *rig) { r.sealDevices(1, 1) }, func(_ *rig, apart error) {
+		return moveAWindow(seed, drainAll, func(r *rig) { r.sealDevices(1, 1) }, func(_ *rig, apart error) {
 			mu.Lock()
 			defer mu.Unlock()
 			broken = cmp.Or(broken, apart)

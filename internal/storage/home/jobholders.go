@@ -58,11 +58,12 @@ func (r *replica) readTopology(ctx context.Context) error {
 	return err
 }
 
-// holdersFor returns the nodes on which a job is to store a file of a window.
+// holdersFor returns the nodes on which a job is to store a file of a window. If the window has yet to leave all its
+// holders, the file joins it there, and they move together.
 func (r *replica) holdersFor(job uint64, window int64) []cluster.NodeID {
 	for {
 		l := r.svc.currentLayout()
-		if nodes := l.Holders.Of(r.group, window); r.countOn(job, l, nodes) {
+		if nodes := l.Beside(r.state.HoldersOf(window), r.group, window); r.countOn(job, l, nodes) {
 			return nodes
 		}
 	}

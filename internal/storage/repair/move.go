@@ -20,6 +20,8 @@ const (
 	copyWidth = 8
 	// copyTimeout allows for a queue of all other groups' files at the receiving node.
 	copyTimeout = time.Hour
+	// passTime is how long a pass may go on before it looks at the files that have come since.
+	passTime = 10 * time.Second
 )
 
 // Mover brings a group's files to the nodes where the topology wants them. That both repairs and rebalances.
@@ -59,16 +61,16 @@ func (m *Mover) Move(ctx context.Context) error {
 	m.settled = grounds{}
 	l := now.layout
 	p := pass{Mover: m, layout: l, lacking: m.Lacking.Files(m.Runtime.Now()), answers: map[cluster.NodeID]error{}}
-	misplaced := slices.DeleteFunc(files, func(f state.FileInfo) bool {
-		return !Misplaced(l, f, p.lacking) || len(l.Holders.Of(m.Group, f.Window)) < l.DurableCopies()
-	})
-	slices.SortStableFunc(misplaced, func(a, b state.FileInfo) int { return copiesOf(l, a.Ref, p.lacking) - copiesOf(l, b.Ref, p.lacking) })
+	misplaced, began := p.inOrder(files), m.Runtime.Now()
 	var (
 		lastErr error
 		unmoved []state.FileInfo
 	)
 	together := p.leavingAllHolders(misplaced)
 	for batch := range inBatches(misplaced, together) {
+		if lastErr == nil && len(unmoved) == 0 && m.Runtime.Now()-began >= passTime {
+			return nil
+		}
 		holders := make([][]cluster.NodeID, len(batch))
 		err := sched.Each(m.Runtime, len(batch), copyWidth, func(i int) (err error) {
 			holders[i], err = p.move(ctx, batch[i])
@@ -111,6 +113,30 @@ type pass struct {
 }
 
 func (p *pass) outdated() bool { return p.Layout().Topology != p.layout.Topology || !p.Leading() }
+
+// inOrder returns the misplaced ones of some files. Those with fewest copies come first. Of those with all their copies,
+// the first are those whose window has moved without them, and then the latest, which are charted most.
+func (p *pass) inOrder(files []state.FileInfo) (misplaced []state.FileInfo) {
+	l, arrived := p.layout, map[int64]int{}
+	for _, f := range files {
+		switch {
+		case !Misplaced(l, f, p.lacking):
+			if f.Live && f.Ref.ID.Kind() == cluster.SliceFile {
+				arrived[f.Window] = 1
+			}
+		case len(l.Holders.Of(p.Group, f.Window)) >= l.DurableCopies():
+			misplaced = append(misplaced, f)
+		}
+	}
+	slices.SortStableFunc(misplaced, func(a, b state.FileInfo) int {
+		ofA, ofB := copiesOf(l, a.Ref, p.lacking), copiesOf(l, b.Ref, p.lacking)
+		if ofA != ofB || ofA < cluster.Copies {
+			return ofA - ofB
+		}
+		return cmp.Or(arrived[b.Window]-arrived[a.Window], cmp.Compare(b.Window, a.Window))
+	})
+	return misplaced
+}
 
 // leavingAllHolders returns the slices that are to keep none of their holders. One that is short of copies cannot wait for others.
 func (p *pass) leavingAllHolders(files []state.FileInfo) map[cluster.FileID]bool {

@@ -101,8 +101,7 @@ func (s *State) SlicesOf(manifest cluster.FileID) (ids []cluster.FileID) {
 	return ids
 }
 
-// NewManifest returns one that lists some slices, and the window whose holders are to have it. That is the one before
-// its first. Neighbouring windows have different holders, so a slice is seldom out of reach together with its manifest.
+// NewManifest returns one that lists some slices, and the window of the first.
 func (s *State) NewManifest(ids []cluster.FileID) (_ *Manifest, window int64, _ error) {
 	tables, err := s.tables(ids)
 	if err != nil {
@@ -115,7 +114,7 @@ func (s *State) NewManifest(ids []cluster.FileID) (_ *Manifest, window int64, _ 
 		m.slices = append(m.slices, listed(t.file.ref, t.file.window, *t.runTable))
 	}
 	slices.SortFunc(m.slices, func(a, b listedSlice) int { return compareListed(&a, &b) })
-	return m, tables[0].file.window - 1, nil
+	return m, tables[0].file.window, nil
 }
 
 // PlanVet returns the entry for the slices that LiveFiles has found to have no erased points, or nil if there are none.

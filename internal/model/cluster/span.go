@@ -1,0 +1,31 @@
+package cluster
+
+// SpanStep is how many spans of one length make up one of the next.
+const SpanStep = 4
+
+// WidestSpan is the most windows that a span has.
+const WidestSpan = 64
+
+// Span is 1, 4, 16 or 64 windows in a row, aligned to that length.
+type Span struct {
+	First  int64 // its first window
+	Length int64
+}
+
+// SpanAround returns the span of a length that has a window.
+func SpanAround(window, length int64) Span { return Span{window &^ (length - 1), length} }
+
+// Last returns the span's last window.
+func (s Span) Last() int64 { return s.First + s.Length - 1 }
+
+// Has reports whether a window lies in the span.
+func (s Span) Has(window int64) bool { return s.First <= window && window <= s.Last() }
+
+// Anchor returns the window that chooses the span's holders. Stored data depends on this function.
+//
+// Spans of one length take each of their four parts in turn, and those do likewise. So neighbours have an even anchor and
+// an odd one, and a quarter of what merges into a span is on its holders already.
+func (s Span) Anchor() int64 {
+	turn := (s.First / s.Length) & (SpanStep - 1)
+	return s.First + turn*(s.Length-1)/(SpanStep-1)
+}
