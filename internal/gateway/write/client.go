@@ -54,8 +54,11 @@ func New(cfg Config) *Client {
 	return c
 }
 
+// Tick implements Cluster.
+func (c *Client) Tick() time.Duration { return c.cfg.Control.Tick() }
+
 // UntilTick implements Cluster.
-func (c *Client) UntilTick() time.Duration { return c.cfg.Control.UntilTick(tick, 0) }
+func (c *Client) UntilTick() time.Duration { return c.cfg.Control.UntilTick(c.Tick(), 0) }
 
 // IsSlow implements Cluster. It goes by whole windows, or with a short age all live points would be.
 func (c *Client) IsSlow(t int64) bool {

@@ -34,7 +34,8 @@ const (
 // Cluster is where a Line's posts go. *Client is one.
 type Cluster interface {
 	Send(ctx context.Context, trip *Trip)
-	// UntilTick returns the time until all gateways next send what is in no hurry.
+	// Tick returns how often all gateways now send what is in no hurry, and UntilTick the time until they next do.
+	Tick() time.Duration
 	UntilTick() time.Duration
 	// IsSlow reports whether the check of a point at some time may take seconds.
 	IsSlow(t int64) bool
@@ -126,6 +127,14 @@ func (l *Line) Use(way Way) {
 	if way.Cluster != nil {
 		way.OnOutage(l.outage)
 	}
+}
+
+// Tick is Cluster.Tick. It takes no lock.
+func (l *Line) Tick() time.Duration {
+	if way := l.way.Load(); way != nil && way.Cluster != nil {
+		return way.Tick()
+	}
+	return tick
 }
 
 func (l *Line) laneOf(points int, slow bool) *lane {

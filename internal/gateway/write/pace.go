@@ -3,22 +3,29 @@ package write
 import (
 	"math"
 	"time"
+
+	"github.com/shardline/shardline/internal/replication/control"
 )
 
 // A small write costs far less than the messages, wake-ups and syncs that carry it, and those can be shared. So
 // writes that are in no hurry leave all gateways together, on a tick of the control leader's clock, and the leaders
 // log them together a moment later. The whole cluster then syncs a few times a tick.
 const (
-	tick = 96 * time.Millisecond
+	// tick is the longest. A cluster that has cores to spare has a shorter one: see Line.Tick.
+	tick = control.LongestTick
 	// Leaders log in steps, so a part that comes late does not wait for the whole next tick.
 	shortestStep, longestStep = tick / 16, tick / 4
+	// shortestTravel is about the way from one zone to another.
+	shortestTravel = 1500 * time.Microsecond
 	// pointCost is about all the CPU time that a point takes.
 	pointCost = time.Microsecond
 	// A write is live if its sender has itself kept a point for buffered, and is not behind by more than onTime.
 	// One that sends as fast as it is answered is soon behind, and from then on is not slowed.
 	buffered, onTime = 400 * time.Millisecond, 2 * time.Second
-	// A live write is in no hurry if another has come within companyTime.
-	companyTime = 4 * tick
+	// A live write is in no hurry if another has come within companyTicks. At the shortest tick, where cores are to spare,
+	// at least one must also come in each few ticks on average.
+	companyTicks, fewTicks = 4, 2
+	companyTime            = companyTicks * tick
 	// But if loneRun of them have each come within loneGap of the answer to the one before, they have one sender, who
 	// would wait for nobody.
 	loneRun, loneGap = 3, tick / 8
@@ -38,7 +45,8 @@ type pacer struct {
 	cameAt, answeredAt time.Duration
 	waitedAt           time.Duration // see Line.isPressed
 	crowdedAt          time.Duration
-	coming             meter
+	coming             meter         // work
+	comingLive         meter         // posts
 	run                int           // see loneRun
 	took               time.Duration // by the last post that was stored
 
@@ -53,14 +61,18 @@ func newPacer() pacer {
 		shared := new(pilot)
 		return platforms{onTick: platform{ticks: true, pilot: shared}, soon: platform{pilot: shared}}
 	}
-	return pacer{cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, waitedAt: longAgo, coming: meter{span: tick / 2}, usual: both(), modest: both()}
+	return pacer{
+		cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, waitedAt: longAgo,
+		coming: meter{span: tick / 2}, comingLive: meter{span: companyTime}, usual: both(), modest: both(),
+	}
 }
 
-// begin reports whether a post waits for the next tick.
-func (c *pacer) begin(p *Post, now time.Duration, wall int64) bool {
+// begin reports whether a post waits for the next tick, while those are some time apart.
+func (c *pacer) begin(p *Post, every, now time.Duration, wall int64) bool {
 	switch {
 	case p.Rested || p.First <= wall-int64(buffered) && p.Last >= wall-int64(onTime):
-		company := now-c.cameAt < companyTime
+		c.comingLive.add(1, now)
+		company := now-c.cameAt < companyTicks*every && (every > control.ShortestTick || c.comingLive.within(fewTicks*every, now) > 0)
 		if c.run++; c.live > 0 || now-c.answeredAt > loneGap {
 			c.run = 0
 		}
@@ -83,13 +95,21 @@ func (c *pacer) end(p *Post, stored bool, now time.Duration) {
 	}
 }
 
+// travelFor returns a Trip's Travel. After a long tick the cores are busy, and parts that are late share the next step.
+func travelFor(from *platform, every time.Duration) time.Duration {
+	if !from.ticks || every > longestStep {
+		return 0
+	}
+	return max(every/8, shortestTravel)
+}
+
 // stepFor returns a Trip's Step. It needs l.mu.
 //
 // A round of the logs costs as much as some ten thousand points. So hurried posts share rounds too, if the cores have enough
 // other work for that long.
-func (l *Line) stepFor(from *platform) (step time.Duration) {
+func (l *Line) stepFor(from *platform, every time.Duration) (step time.Duration) {
 	if from.ticks {
-		return longestStep
+		return min(every, longestStep)
 	}
 	work := time.Duration(l.lanes[0].awayWork) * pointCost / time.Duration(l.cores)
 	for next := shortestStep; next <= min(work, longestStep); next *= 2 {

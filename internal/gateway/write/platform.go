@@ -39,7 +39,7 @@ func (l *Line) board(p *Post, now time.Duration) {
 		l.notePressure(p, now)
 	}
 	at, apart := &l.pacer.usual.soon, &l.pacer.modest.soon
-	if p.Unhurried = l.pacer.begin(p, now, l.rt.Wall().UnixNano()); p.Unhurried && !l.isPressed(now) {
+	if p.Unhurried = l.pacer.begin(p, l.Tick(), now, l.rt.Wall().UnixNano()); p.Unhurried && !l.isPressed(now) {
 		at, apart = &l.pacer.usual.onTick, &l.pacer.modest.onTick
 	}
 	if p.modest || l.awaitsPilot(at, now) && p.lane.isSlight(p) {
@@ -138,11 +138,12 @@ func (l *Line) awaitsOthers(at *platform, now time.Duration) bool {
 func (l *Line) noteBuilt(at *platform, took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	const down = time.Millisecond / 4
+	every := l.Tick()
+	down := every / 384
 	if took > at.building {
-		at.building = min(at.building+4*down, tick/2)
+		at.building = min(at.building+4*down, every/2)
 	} else {
-		at.building = max(at.building-down, 0)
+		at.building = min(max(at.building-down, 0), every/2)
 	}
 }
 

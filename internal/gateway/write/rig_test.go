@@ -32,6 +32,7 @@ func (store leaders) Send(ctx context.Context, trip *Trip) {
 	}
 }
 
+func (leaders) Tick() time.Duration      { return tick }
 func (leaders) UntilTick() time.Duration { return tick - time.Duration(time.Now().UnixNano())%tick }
 func (leaders) IsSlow(t int64) bool      { return t < 0 }
 func (leaders) OnOutage(func())          {}

@@ -46,9 +46,9 @@ type journey struct {
 // would be left behind.
 func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 	l.mu.Lock()
-	began := l.rt.Now()
+	began, every := l.rt.Now(), l.Tick()
 	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), amplePoints), JoinedPoints))
-	step, quick := l.stepFor(from), l.pacer.took < slow
+	step, quick := l.stepFor(from, every), l.pacer.took < slow
 	l.mu.Unlock()
 	parties := l.way.Load().divide(posts, size, l.rt.Wall().UnixNano(), quick)
 	answered := sync.OnceFunc(func() { l.noteAnswered(from, leaves) })
@@ -59,7 +59,7 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 			if wait := leaves - l.rt.Now(); wait > 0 {
 				_ = sched.Sleep(context.Background(), l.rt, wait)
 			}
-			j.send(&Trip{OnTick: from.ticks, Step: step}, answered)
+			j.send(&Trip{OnTick: from.ticks, Step: step, Travel: travelFor(from, every)}, answered)
 		}
 		if from.ticks || len(parties) > 1 {
 			l.rt.Go(send)

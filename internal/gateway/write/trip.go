@@ -17,6 +17,7 @@ type Trip struct {
 	Parts    []batch.Part
 	OnTick   bool          // other gateways send theirs now too
 	Step     time.Duration // if not zero, leaders log them on the next multiple of this, with those of other trips
+	Travel   time.Duration // if not zero, they wait only for so long after the tick on which they left
 	Requests int           // that the parts are of; only those for several groups each gain by hubs
 
 	// Standing, if set, is asked about a part that a delete may have overtaken since Arrived.
@@ -80,19 +81,19 @@ func (c *Client) Send(ctx context.Context, trip *Trip) {
 	if len(parcels) >= trip.Requests*c.cfg.HubParts/4 {
 		c.postToHubs(parcels)
 	}
-	bundles := c.pack(parcels, trip.Step)
+	bundles := c.pack(parcels, trip)
 	parcels = c.finishApart(ctx, parcels, func(b *bundle) bool { return b.groups == nil }) // a hub's
-	_, release := c.convoy(ctx, bundles, tick/2)
+	_, release := c.convoy(ctx, bundles, c.Tick()/2)
 	release()
 	c.finish(ctx, c.finishApart(ctx, parcels, func(b *bundle) bool { return !b.isDone() }), trip.OnTick)
 }
 
 // pack makes the bundles of the parcels that can travel together.
-func (c *Client) pack(parcels []*parcel, step time.Duration) (bundles []*bundle) {
+func (c *Client) pack(parcels []*parcel, trip *Trip) (bundles []*bundle) {
 	into, sizes := make([]*bundle, len(parcels)), map[*bundle]int{}
 	for i, p := range parcels {
-		if p.bundle == nil && (step > 0 || len(parcels) > 1) && p.Header.Points < c.cfg.BulkPoints {
-			p.Header.TickNanos = int64(step)
+		if p.bundle == nil && (trip.Step > 0 || len(parcels) > 1) && p.Header.Points < c.cfg.BulkPoints {
+			p.Header.TickNanos, p.Header.TravelNanos = int64(trip.Step), int64(trip.Travel)
 			b := c.bundleFor(&bundles, p.Header.Group)
 			into[i], sizes[b] = b, sizes[b]+p.Size()
 		}

@@ -130,6 +130,17 @@ func (f *front) stop() {
 // crowd is how many connections it takes for rounds to wake the process less often than their requests would.
 const crowd = 64
 
+// roundTime is the longest pause between rounds.
+const roundTime = 12 * time.Millisecond
+
+// roundPause is short beside a tick, for which the requests of a round will wait.
+func (f *front) roundPause() time.Duration {
+	if f.Tick == nil {
+		return roundTime
+	}
+	return min(f.Tick()/8, roundTime)
+}
+
 // roundsFor returns where one more connection can wait, or nil.
 func (f *front) roundsFor() *rounds {
 	const each = 4096 // a core reads so many within a round or two
@@ -145,7 +156,7 @@ func (f *front) roundsFor() *rounds {
 		}
 	}
 	if least == nil || least.count.Load() >= each && len(f.rounds) < f.Cores {
-		if r := startRounds(&f.stopping); r != nil {
+		if r := startRounds(&f.stopping, f.roundPause); r != nil {
 			least, f.rounds = r, append(f.rounds, r)
 		}
 	}

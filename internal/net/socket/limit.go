@@ -26,6 +26,8 @@ type Limits struct {
 	Express Express
 	TLS     *tls.Config
 	Cores   int
+	// Tick, if set, returns how long a request that is in no hurry may wait anyway. It must not wait.
+	Tick func() time.Duration
 }
 
 // limited is a listener that keeps its connections within Limits.

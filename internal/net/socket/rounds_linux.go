@@ -10,12 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// roundTime is the pause between rounds. A request that will wait for a tick gains nothing by being read sooner.
-	roundTime = 12 * time.Millisecond
-	// checkEvery is how often parked connections are checked for their timeouts.
-	checkEvery = 2 * time.Second
-)
+// checkEvery is how often parked connections are checked for their timeouts.
+const checkEvery = 2 * time.Second
 
 // rounds is a goroutine that reads all of its sockets that are ready, now and then.
 type rounds struct {
@@ -27,13 +23,13 @@ type rounds struct {
 }
 
 // startRounds returns nil if it cannot. They end once stopping is set and no socket is left.
-func startRounds(stopping *atomic.Bool) *rounds {
+func startRounds(stopping *atomic.Bool, pause func() time.Duration) *rounds {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil
 	}
 	r := &rounds{epoll: epoll}
-	go r.run(stopping)
+	go r.run(stopping, pause)
 	return r
 }
 
@@ -57,7 +53,7 @@ func (r *rounds) remove(fd int) {
 	r.count.Add(-1)
 }
 
-func (r *rounds) run(stopping *atomic.Bool) {
+func (r *rounds) run(stopping *atomic.Bool, pause func() time.Duration) {
 	events, ready := make([]unix.EpollEvent, 512), make([]*direct, 512)
 	for wait, checked := 0, clock(); !stopping.Load() || !r.end(); {
 		n := r.poll(events, wait)
@@ -82,7 +78,7 @@ func (r *rounds) run(stopping *atomic.Bool) {
 		if n == 0 {
 			wait = int(checkEvery.Milliseconds())
 		} else {
-			time.Sleep(roundTime)
+			time.Sleep(pause())
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
@@ -47,6 +48,7 @@ func (a absent) Send(ctx context.Context, trip *write.Trip) {
 	}
 }
 
+func (absent) Tick() time.Duration      { return control.LongestTick }
 func (absent) UntilTick() time.Duration { return 0 }
 func (absent) IsSlow(int64) bool        { return false }
 func (absent) OnOutage(func())          {}

@@ -128,6 +128,7 @@ func (s *server) serveHTTP() (*http.Server, error) {
 	}
 	limits := clientLimits(s.cfg.Memory, socket.Descriptors())
 	limits.Unserved = func(from net.Addr, posts int) { s.api.Load().Unserved(from, posts) }
+	limits.Tick = s.line.Tick
 	if limits.Express, limits.Cores = s.express, s.cfg.Cores; s.cfg.CertFile != "" {
 		limits.TLS = &tls.Config{GetCertificate: s.credentials.present, MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
 	}

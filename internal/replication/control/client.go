@@ -35,6 +35,9 @@ type Config struct {
 	Self cluster.Node
 	// DeadAfter is the silence after which a node's copies are rebuilt elsewhere. Zero is DefaultDeadAfter, and for slices AwaitFor more.
 	DeadAfter time.Duration
+	// Cores is how many the node has. With zero it needs the longest tick, as it does while QueriesWait, which may be nil.
+	Cores       int
+	QueriesWait func() bool
 }
 
 // Client is a node's link to the control group. Its calls retry until ctx ends.
@@ -46,6 +49,7 @@ type Client struct {
 	edits         batcher[func(*cluster.Topology), struct{}]
 
 	clock         sharedClock
+	pacing        pacing
 	majorityReads prometheus.Counter
 	readTime      atomic.Int64 // a moving mean of the nanoseconds in which the leader has answered reads
 	sparingTill   atomic.Int64 // a time.Duration; see read
@@ -254,7 +258,7 @@ func (c *Client) edit(ctx context.Context, edits []func(*cluster.Topology)) (non
 func (c *Client) ask(ctx context.Context, method rpc.Method[request, news, *request, *news], req request) (cluster.Cut, error) {
 	n, err := route.ToLeader(ctx, c.router, cluster.ControlGroup, func(ctx context.Context, leader cluster.NodeID) (*news, error) {
 		return c.catchUp(func(version, clock uint64) (*news, error) {
-			req.Version, req.Clock = version, clock
+			req.Version, req.Clock, req.NeedsNanos = version, clock, c.needForRequest()
 			return method.Call(ctx, c.cfg.Net, leader, &req)
 		})
 	})
@@ -291,6 +295,7 @@ func (c *Client) catchUp(call func(version, clock uint64) (*news, error)) (*news
 func (c *Client) hear(n *news) error {
 	if n.ClockNanos != 0 {
 		c.clock.hear(time.Duration(n.ClockNanos), c.cfg.Runtime.Now())
+		c.pacing.nanos.Store(n.TickNanos)
 	}
 	if err := c.learnPacked(n.Topology); err != nil {
 		return err

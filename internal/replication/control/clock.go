@@ -37,6 +37,7 @@ func (c *Client) UntilTick(every, phase time.Duration) time.Duration {
 // news is the state's, with this node's clock.
 func (s *Service) news(version, clock uint64) *news {
 	n := s.state.news(version, clock)
-	n.ClockNanos = int64(s.cfg.Runtime.Now())
+	now := s.cfg.Runtime.Now()
+	n.ClockNanos, n.TickNanos = int64(now), int64(s.needs.longest(now))
 	return n
 }

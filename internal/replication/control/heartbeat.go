@@ -70,7 +70,8 @@ func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) erro
 	defer cancel()
 	leader, began := c.router.Leader(cluster.ControlGroup), c.cfg.Runtime.Now()
 	n, err := c.catchUp(func(version, clock uint64) (*news, error) {
-		reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{version, c.cfg.Self, hold, c.cfg.Host.DiskStuck(), clock})
+		beat := &heartbeat{version, c.cfg.Self, hold, c.cfg.Host.DiskStuck(), clock, c.needForHeartbeat()}
+		reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, beat)
 		if hold = false; err != nil {
 			return nil, err
 		}

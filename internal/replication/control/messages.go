@@ -27,6 +27,8 @@ type request struct {
 	OnTick  bool // other nodes ask for a cover at about this moment
 	// Clock is the cluster.Cut.Clock of the asker's cut. If it is zero, the asker wants no differences.
 	Clock uint64
+	// NeedsNanos is the shortest tick that the asker has cores for.
+	NeedsNanos int64
 }
 
 // news is the committed state, as the control group's every reply and its snapshots carry it.
@@ -44,6 +46,8 @@ type news struct {
 	Patch []byte
 	// Version is that of a gossiping node's topology. Releases before 0.6.0 leave it zero.
 	Version uint64
+	// TickNanos is the cluster's tick. It is set where ClockNanos is.
+	TickNanos int64
 }
 
 // testimony is a replica's answer to a read that does without the leader.
@@ -54,11 +58,12 @@ type testimony struct {
 }
 
 type heartbeat struct {
-	Version   uint64
-	Node      cluster.Node
-	Hold      bool // answer when the topology changes, or after a while
-	DiskStuck bool
-	Clock     uint64 // as in request
+	Version    uint64
+	Node       cluster.Node
+	Hold       bool // answer when the topology changes, or after a while
+	DiskStuck  bool
+	Clock      uint64 // as in request
+	NeedsNanos int64  // likewise
 }
 
 // echo answers a heartbeat.

@@ -468,8 +468,8 @@ func (z groupRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
@@ -479,6 +479,7 @@ func (z *heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Hold)
 	o = msgp.AppendBool(o, z.DiskStuck)
 	o = msgp.AppendUint64(o, z.Clock)
+	o = msgp.AppendInt64(o, z.NeedsNanos)
 	return
 }
 
@@ -531,6 +532,14 @@ func (z *heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -545,15 +554,15 @@ func (z *heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Node.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.Node.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Cut.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cut")
@@ -573,6 +582,7 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Moves)
 	o = msgp.AppendBytes(o, z.Patch)
 	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendInt64(o, z.TickNanos)
 	return
 }
 
@@ -662,6 +672,14 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TickNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TickNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -676,15 +694,15 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *news) Msgsize() (s int) {
-	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Terms) * (msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Moves) + msgp.BytesPrefixSize + len(z.Patch) + msgp.Uint64Size
+	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Terms) * (msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Moves) + msgp.BytesPrefixSize + len(z.Patch) + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Version)
 	o, err = z.Command.MarshalMsg(o)
 	if err != nil {
@@ -693,6 +711,7 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.OnTick)
 	o = msgp.AppendUint64(o, z.Clock)
+	o = msgp.AppendInt64(o, z.NeedsNanos)
 	return
 }
 
@@ -737,6 +756,14 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.NeedsNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NeedsNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -751,7 +778,7 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Command.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.Command.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 

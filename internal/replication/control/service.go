@@ -27,6 +27,7 @@ type Service struct {
 	reads  batcher[struct{}, struct{}]
 	covers batcher[[]cluster.Position, struct{}]
 	wake   sched.Signal // the warden has work
+	needs  needs
 
 	roll     *liveness.Roll
 	surveyed indexSurvey // only the warden uses it
@@ -74,6 +75,7 @@ func (s *Service) leading() (*cluster.Topology, error) {
 }
 
 func (s *Service) read(ctx context.Context, req *request) (*news, error) {
+	s.needs.note(req.NeedsNanos, s.cfg.Runtime.Now()+needLife)
 	if _, err := s.reads.do(ctx, struct{}{}); err != nil {
 		return nil, err
 	}
@@ -88,6 +90,7 @@ func (s *Service) barrier(ctx context.Context, _ []struct{}) (struct{}, error) {
 
 // propose answers a stale edit like any other: the reply's topology tells the Client who won.
 func (s *Service) propose(ctx context.Context, req *request) (*news, error) {
+	s.needs.note(req.NeedsNanos, s.cfg.Runtime.Now()+needLife)
 	var err error
 	if len(req.Command.Topology) > 0 {
 		err = s.commit(ctx, &req.Command)
@@ -134,6 +137,7 @@ func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.needs.note(h.NeedsNanos, s.cfg.Runtime.Now()+liveness.HeartbeatPeriod(t)+needLife)
 	seen := sighting{h.Node, s.cfg.Host.Status(cluster.ControlGroup).Term}
 	s.mu.Lock()
 	s.roll.Hear(h.Node.ID, h.DiskStuck)

@@ -56,6 +56,8 @@ type WriteHeader struct {
 	// Arrived, if the sender had left when the part was sent, is one more than an index from before its request arrived.
 	Arrived    uint64
 	Generation uint64 // see batch.Part
+	// TravelNanos, if not zero, says that the part left on a tick, and waits for others only until so long after that.
+	TravelNanos int64
 }
 
 // WriteReceipt is a leader's answer about a part.

@@ -24,6 +24,8 @@ const (
 	bulkTries = 2
 	// travelTime is how long after a tick nearly all parts have come that left their gateways on it.
 	travelTime = 6 * time.Millisecond
+	// clockError is about how far two nodes' estimates of a tick differ.
+	clockError = time.Millisecond
 )
 
 // PointTime is about what it takes of the cluster's cores to store a point.
@@ -168,8 +170,14 @@ func (r *replica) gatherTime(header *WriteHeader) time.Duration {
 	if header.TickNanos <= 0 {
 		return 0
 	}
-	every := time.Duration(header.TickNanos)
-	return r.svc.Control.UntilTick(every, travelTime)
+	every, travel := time.Duration(header.TickNanos), time.Duration(header.TravelNanos)
+	if travel <= 0 {
+		return r.svc.Control.UntilTick(every, travelTime)
+	}
+	if wait := r.svc.Control.UntilTick(every, travel); wait <= travel+clockError {
+		return wait
+	}
+	return 0 // it has missed the others
 }
 
 // noteWrite starts a seal if one is due.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/replication/control"
 )
 
 // Store is a write.Cluster that stores each trip by one call, and has no ticks.
@@ -24,6 +25,9 @@ func (s Store) Send(_ context.Context, trip *write.Trip) {
 	}
 	trip.Landed(landings)
 }
+
+// Tick implements write.Cluster.
+func (Store) Tick() time.Duration { return control.LongestTick }
 
 // UntilTick implements write.Cluster.
 func (Store) UntilTick() time.Duration { return 0 }

@@ -1,0 +1,19 @@
+package gate
+
+import (
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/tuning"
+)
+
+// QueriesWait reports whether a step of a query has been waiting for a core for longer than a turn should take.
+func (c *Cores) QueriesWait() bool {
+	if c.Waiters() == 0 {
+		return false
+	}
+	for class := range admission.Class(admission.Sizes) {
+		if c.turns.longestWait(class) >= tuning.LongTurn {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,129 @@
+package control
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/base/sched"
+)
+
+// A short tick buys short waits with idle cores. A round of the logs costs every node, so the cluster has one tick: each node
+// says how long a one it needs, and the leader passes on the longest. See journal/pacing.md.
+const (
+	// ShortestTick doubles up to LongestTick. So nodes that disagree for a moment still share the ticks of the longer one.
+	ShortestTick, LongestTick = LongestTick / 16, 96 * time.Millisecond
+	// busyShare is how much of a node's cores may be in use before its tick doubles.
+	busyShare = 0.6
+	// useSpan is how long the use of the cores is watched for each decision.
+	useSpan = 200 * time.Millisecond
+	// needLife is how long a need counts. A node with writes repeats it with each cover.
+	needLife = 250 * time.Millisecond
+)
+
+// tickFor returns the tick that a node needs, if it has needed one so far, and has used some share of its cores at another.
+// It asks for a shorter one only if that would leave it below busyShare even if rounds were all its work.
+func tickFor(needed, at time.Duration, share float64) time.Duration {
+	enough := ShortestTick
+	for enough < LongestTick && share*float64(at) > busyShare*float64(enough) {
+		enough *= 2
+	}
+	if share > busyShare {
+		return enough
+	}
+	return min(needed, enough)
+}
+
+// tickOf reads a tick from a message. A release that sends none has only the longest.
+func tickOf(nanos int64) time.Duration {
+	if nanos <= 0 {
+		return LongestTick
+	}
+	return min(max(time.Duration(nanos), ShortestTick), LongestTick)
+}
+
+// pacing is the tick as a node knows it, and the one that it needs.
+type pacing struct {
+	nanos atomic.Int64 // as the leader last said
+
+	mu          locks.Mutex[pacing]
+	needed      time.Duration
+	at          time.Duration // the tick since then
+	since, used time.Duration // when the watch began, and the CPU time until then
+	askedAt     time.Duration // when a need last went with a request
+}
+
+// Tick returns how far apart the moments are at which gateways send the writes that are in no hurry. It takes no lock.
+func (c *Client) Tick() time.Duration { return tickOf(c.pacing.nanos.Load()) }
+
+// neededTick is the longest on a node that cannot tell how busy it is, or whose queries wait for cores.
+func (c *Client) neededTick() time.Duration {
+	if c.cfg.Cores == 0 || c.cfg.QueriesWait != nil && c.cfg.QueriesWait() {
+		return LongestTick
+	}
+	p, now, tick := &c.pacing, c.cfg.Runtime.Now(), c.Tick()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	watched := now-p.since >= useSpan
+	if !watched && max(tick, p.needed) == p.at {
+		return p.needed
+	}
+	used := sched.CPUTime(c.cfg.Runtime)
+	if used == 0 || p.needed == 0 {
+		p.needed = LongestTick
+	} else if watched {
+		p.needed = tickFor(p.needed, p.at, float64(used-p.used)/float64(now-p.since)/float64(c.cfg.Cores))
+	}
+	p.at, p.since, p.used = max(tick, p.needed), now, used // the leader may be slow to say that it has granted the need
+	return p.needed
+}
+
+// needForRequest returns a request's NeedsNanos.
+func (c *Client) needForRequest() int64 {
+	needed := c.neededTick()
+	c.pacing.mu.Lock()
+	defer c.pacing.mu.Unlock()
+	c.pacing.askedAt = c.cfg.Runtime.Now()
+	return int64(needed)
+}
+
+// needForHeartbeat returns a heartbeat's NeedsNanos. That counts until the next, so it leaves the word to frequent requests.
+func (c *Client) needForHeartbeat() int64 {
+	needed := c.neededTick()
+	c.pacing.mu.Lock()
+	defer c.pacing.mu.Unlock()
+	if c.cfg.Runtime.Now()-c.pacing.askedAt < LongestTick && needed != LongestTick {
+		return int64(ShortestTick)
+	}
+	return int64(needed)
+}
+
+// needs is the ticks that nodes have asked the leader for.
+type needs struct {
+	mu    locks.Mutex[needs]
+	until map[time.Duration]time.Duration // by tick
+}
+
+func (n *needs) note(nanos int64, until time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.until == nil {
+		n.until = map[time.Duration]time.Duration{}
+	}
+	tick := ShortestTick
+	for tick < tickOf(nanos) {
+		tick *= 2
+	}
+	n.until[tick] = max(n.until[tick], until)
+}
+
+// longest returns the longest that still counts.
+func (n *needs) longest(now time.Duration) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	tick := LongestTick
+	for tick > ShortestTick && n.until[tick] <= now {
+		tick /= 2
+	}
+	return tick
+}

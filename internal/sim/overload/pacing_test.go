@@ -1,0 +1,95 @@
+package overload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// livePosts is a fleet whose devices have each kept their point for a second.
+func (r *rig) livePosts(rate float64) *stream {
+	device := 0
+	return &stream{rate: rate, next: func() request {
+		device++
+		at := r.Machines[0].Process.Wall().Add(-time.Second).UnixNano()
+		return request{"fleet", "/api/v2/write", fmt.Sprintf("m,id=%d v=1 %d\n", device%5000, at)}
+	}}
+}
+
+// medianWait offers live posts for some seconds, after as many to settle.
+func (r *rig) medianWait(rate float64) time.Duration {
+	r.offer(3*time.Second, r.livePosts(rate))
+	posts := r.livePosts(rate)
+	r.offer(2*time.Second, posts)
+	slices.SortFunc(posts.answered, func(a, b outcome) int { return int(a.took - b.took) })
+	return posts.answered[len(posts.answered)/2].took
+}
+
+func (r *rig) wantTick(want time.Duration) error {
+	for _, m := range r.Machines {
+		if got := r.running[m.Process].Control.Tick(); got != want {
+			return fmt.Errorf("node %d has a tick of %v, want %v", m.ID, got, want)
+		}
+	}
+	return nil
+}
+
+func TestPostsWaitForLongTicksOnlyWhileSomeNodeIsBusy(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 6, func(r *rig) {
+			few, many := r.medianWait(60), r.medianWait(1000)
+			r.Must(r.wantTick(control.ShortestTick))
+			if few >= many || many > control.LongestTick/4 {
+				r.World.Failf("with idle cores, a few posts waited %v, and many %v", few, many)
+			}
+
+			r.gateways = r.gateways[:2] // the busy node has only its heartbeats to say so
+			busy, until := r.Machines[2].Process, r.World.Now()+6*time.Second
+			for range 2 {
+				busy.Go(func() {
+					for r.World.Now() < until {
+						busy.Spend(400 * time.Microsecond)
+						busy.Sleep(100 * time.Microsecond)
+					}
+				})
+			}
+			r.offer(6*time.Second, r.livePosts(1000))
+			r.Must(r.wantTick(control.LongestTick))
+
+			r.offer(4*time.Second, r.livePosts(1000))
+			if again := r.medianWait(1000); again > control.LongestTick/4 {
+				r.World.Failf("with idle cores again, posts waited %v", again)
+			}
+		})
+	})
+}
+
+// The queries take so little time in all that the use of the cores would not show them.
+func TestTheTickIsLongestAsSoonAsAQueryWaitsForACore(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 6, func(r *rig) {
+			r.World.Main().Go(func() { r.offer(6*time.Second, r.livePosts(1000)) })
+			r.Sleep(5 * time.Second)
+			r.Must(r.wantTick(control.ShortestTick))
+			p := r.Machines[1].Process
+			for range 3 {
+				p.Go(func() {
+					turn, err := r.running[p].Turns.Take(context.Background(), admission.Flow{Client: "dashboard"}, p.Now())
+					r.Must(err)
+					p.Sleep(30 * time.Millisecond)
+					turn.Leave()
+				})
+			}
+			r.Sleep(60 * time.Millisecond)
+			r.Must(r.wantTick(control.LongestTick))
+		})
+	})
+}
