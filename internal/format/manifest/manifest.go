@@ -106,7 +106,12 @@ type Merge struct {
 	Cores     int           // that may build tiers at once, if more than one
 	Cut       uint32        // if not zero, the series from here on get files of their own
 	Gainless  bool          // no purge waits for it, so it leaves space on the disks for writes
+	Span      uint8         // of the new files, as in cluster.FileRef; it needs Version7
+	FirstSeq  uint32        // of the new files, if the job has made some already; it needs Version7
 }
+
+// Into returns the span of the new files.
+func (m *Merge) Into() cluster.Span { return (&cluster.FileRef{Span: m.Span}).SpanAt(m.Window) }
 
 // Listing is the files of one group on one node, in ID order.
 type Listing struct {

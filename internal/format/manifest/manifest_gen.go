@@ -223,8 +223,8 @@ func (z Hit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendInt64(o, z.Window)
@@ -256,6 +256,8 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Cores)
 	o = msgp.AppendUint32(o, z.Cut)
 	o = msgp.AppendBool(o, z.Gainless)
+	o = msgp.AppendUint8(o, z.Span)
+	o = msgp.AppendUint32(o, z.FirstSeq)
 	return
 }
 
@@ -427,6 +429,22 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Span, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FirstSeq, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstSeq")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -441,7 +459,7 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Merge) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + msgp.IntSize + msgp.IntSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + msgp.IntSize + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0002 := range z.Inputs {
 		s += z.Inputs[za0002].Msgsize()
 	}
@@ -449,7 +467,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0003 := range z.Series {
 		s += z.Series[za0003].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint32Size
 	return
 }
 

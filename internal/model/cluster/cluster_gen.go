@@ -1163,8 +1163,8 @@ func (z FileKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1186,6 +1186,7 @@ func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, z.Span)
 	return
 }
 
@@ -1278,6 +1279,14 @@ func (z *FileRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Span, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Span")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1298,6 +1307,7 @@ func (z *FileRef) Msgsize() (s int) {
 	} else {
 		s += z.Object.Msgsize()
 	}
+	s += msgp.Uint8Size
 	return
 }
 

@@ -30,7 +30,11 @@ type FileRef struct {
 	Holders  []NodeID
 	Stage    Stage
 	Object   *Object // nil unless it is offloaded
+	Span     uint8   // the length of a slice's span, or zero if that is one window; it needs Version7
 }
+
+// SpanAt returns the span of a file that is listed under a window, which is the span's anchor.
+func (r *FileRef) SpanAt(window int64) Span { return SpanAround(window, max(1, int64(r.Span))) }
 
 // Stage says whether a file has yet to be rewritten for its own sake.
 type Stage uint8

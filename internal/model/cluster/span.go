@@ -1,5 +1,9 @@
 package cluster
 
+import "cmp"
+
+//msgp:ignore Span
+
 // SpanStep is how many spans of one length make up one of the next.
 const SpanStep = 4
 
@@ -14,6 +18,22 @@ type Span struct {
 
 // SpanAround returns the span of a length that has a window.
 func SpanAround(window, length int64) Span { return Span{window &^ (length - 1), length} }
+
+// OneWindow returns the span that is just a window.
+func OneWindow(window int64) Span { return Span{window, 1} }
+
+// CompareSpans orders spans by their first windows, and then by length.
+func CompareSpans(a, b Span) int {
+	return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.Length, b.Length))
+}
+
+// Stored returns the span's length as FileRef.Span has it.
+func (s Span) Stored() uint8 {
+	if s.Length == 1 {
+		return 0
+	}
+	return uint8(s.Length)
+}
 
 // Last returns the span's last window.
 func (s Span) Last() int64 { return s.First + s.Length - 1 }

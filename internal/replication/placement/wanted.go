@@ -63,7 +63,9 @@ func (l *Layout) Serves(node cluster.NodeID) bool {
 func (l *Layout) Beside(present []cluster.NodeID, group cluster.GroupID, window int64) []cluster.NodeID {
 	h := l.Holders
 	wanted := h.Of(group, window)
-	unfit := func(n cluster.NodeID) bool { return slices.Contains(wanted, n) || !slices.Contains(h.nodes, n) || h.short[n] > 0 }
+	unfit := func(n cluster.NodeID) bool {
+		return slices.Contains(wanted, n) || !slices.Contains(h.nodes, n) || h.short[n] > 0
+	}
 	if len(present) != len(wanted) || slices.ContainsFunc(present, unfit) || !h.enough(present) {
 		return wanted
 	}

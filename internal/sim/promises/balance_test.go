@@ -71,7 +71,9 @@ func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
 	const windows = 24
 	for _, every := range []int{1, 2} {
 		sim.Seeds(t, 2, func(seed uint64) sim.Result {
-			return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 1, windows: windows, release: cluster.Version6} }, func(r *rig) {
+			return simulateShape(seed, func(*sim.World) shape {
+				return shape{nodes: 20, groups: 1, windows: windows, release: cluster.Version6}
+			}, func(r *rig) {
 				var points []point
 				for w := range windows / every {
 					points = append(points, point{key{r.ledger.series[0], sim.Epoch.Add(-time.Duration(every*w+1) * history / windows).UnixNano()}, 1})

@@ -235,7 +235,9 @@ func (r *rig) inCells() error {
 		}
 		nodes := top.Groups[g].Replicas
 		for _, f := range files {
-			excepted := slices.ContainsFunc(top.Exceptions, func(e cluster.Exception) bool { return e.Group == g && e.Window == placement.NewHolders(top).Anchor(f.Window) })
+			excepted := slices.ContainsFunc(top.Exceptions, func(e cluster.Exception) bool {
+				return e.Group == g && e.Window == placement.NewHolders(top).Anchor(f.Window)
+			})
 			if f.Live && f.Ref.ID.Kind() == cluster.SliceFile && !excepted {
 				nodes = slices.Concat(nodes, f.Ref.Holders)
 			}

@@ -60,8 +60,8 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 	}
 	w := s.NewWriter(Job{
 		Group: m.Group, Index: m.Job, Use: use, Copies: m.Copies, MaxPoints: m.MaxPoints, Sift: m.Sift,
-		Cores:   m.Cores,
-		Holders: func(int64) []cluster.NodeID { return m.Holders },
+		Cores: m.Cores, FirstSeq: m.FirstSeq,
+		Holders: func(cluster.Span) []cluster.NodeID { return m.Holders },
 	})
 	err := s.Read(ctx, m.Inputs, func(files []*slice.File) error {
 		mg := merger{Merge: m, files: files, out: w}
@@ -157,7 +157,7 @@ func (m *merger) copy(ctx context.Context, series *manifest.MergeSeries) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return m.out.Copy(ctx, m.Window, series.Series, &m.runs[0])
+	return m.out.Copy(ctx, m.Into(), series.Series, &m.runs[0])
 }
 
 func (m *merger) recode(ctx context.Context, series *manifest.MergeSeries) error {
@@ -170,7 +170,7 @@ func (m *merger) recode(ctx context.Context, series *manifest.MergeSeries) error
 		if err := cmp.Or(m.part.Err(), ctx.Err()); err != nil {
 			return err
 		}
-		if err := m.out.Add(ctx, m.Window, series.Series, m.t, m.v); err != nil {
+		if err := m.out.Add(ctx, m.Into(), series.Series, m.t, m.v); err != nil {
 			return err
 		}
 	}

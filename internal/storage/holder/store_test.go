@@ -88,9 +88,9 @@ func ramp(first, step int64, n int) (t []int64, v []float64) {
 
 // build has node 4 write series 7 to the holders.
 func (c *testCluster) build(job uint64, first, step int64, holders ...cluster.NodeID) ([]manifest.Built, error) {
-	w := c.stores[4].NewWriter(Job{Index: job, Copies: 2, MaxPoints: 1 << 20, Holders: func(int64) []cluster.NodeID { return holders }})
+	w := c.stores[4].NewWriter(Job{Index: job, Copies: 2, MaxPoints: 1 << 20, Holders: func(cluster.Span) []cluster.NodeID { return holders }})
 	t, v := ramp(first, step, 20_000)
-	if err := w.Add(context.Background(), 0, 7, t, v); err != nil {
+	if err := w.Add(context.Background(), cluster.OneWindow(0), 7, t, v); err != nil {
 		return nil, err
 	}
 	return w.Close(context.Background())
@@ -229,9 +229,9 @@ func TestCrossedDropsLeaveACopy(t *testing.T) {
 func TestQueriesLeaveALargeMissingFileToRepair(t *testing.T) {
 	type query struct{ paged.Chore }
 	c := newTestCluster(t)
-	w := c.stores[4].NewWriter(Job{Index: 1, Copies: 2, MaxPoints: 1 << 20, Holders: func(int64) []cluster.NodeID { return []cluster.NodeID{1, 2} }})
+	w := c.stores[4].NewWriter(Job{Index: 1, Copies: 2, MaxPoints: 1 << 20, Holders: func(cluster.Span) []cluster.NodeID { return []cluster.NodeID{1, 2} }})
 	times, values := ramp(0, 1, 900_000)
-	if err := w.Add(t.Context(), 0, 7, times, values); err != nil {
+	if err := w.Add(t.Context(), cluster.OneWindow(0), 7, times, values); err != nil {
 		t.Fatal(err)
 	}
 	built, err := w.Close(t.Context())

@@ -19,9 +19,9 @@ const (
 )
 
 // AddText is Add, or AddApart, for a series of text.
-func (w *Writer) AddText(ctx context.Context, window int64, apart bool, series uint32, t []int64, all []string) error {
+func (w *Writer) AddText(ctx context.Context, span cluster.Span, apart bool, series uint32, t []int64, all []string) error {
 	for from := 0; from < len(t) && ctx.Err() == nil; from += textStepPoints {
-		d, err := w.draftFor(ctx, shelf{window, apart}, series)
+		d, err := w.draftFor(ctx, shelf{span, apart}, series)
 		if err != nil {
 			return err
 		}
@@ -44,7 +44,7 @@ func (m *merger) recodeText(ctx context.Context, series uint32) (err error) {
 		if all, err = slice.AppendStrings(all[:0], m.runs, m.t, func(run int, t int64) bool { return m.holes[run].Cover(t, t) }); err != nil {
 			return err
 		}
-		if err := m.out.AddText(ctx, m.Window, false, series, m.t, all); err != nil {
+		if err := m.out.AddText(ctx, m.Into(), false, series, m.t, all); err != nil {
 			return err
 		}
 	}

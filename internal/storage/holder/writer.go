@@ -29,8 +29,9 @@ const (
 type Job struct {
 	Group     cluster.GroupID
 	Index     uint64
+	FirstSeq  uint32
 	Use       space.Use
-	Holders   func(window int64) []cluster.NodeID
+	Holders   func(cluster.Span) []cluster.NodeID
 	Copies    int  // durable before a file counts as built
 	MaxPoints int  // in a file
 	Sift      bool // whether long runs get tiers, which takes several times as long
@@ -50,8 +51,8 @@ type Writer struct {
 
 // shelf is a sequence of files.
 type shelf struct {
-	window int64
-	apart  bool
+	span  cluster.Span
+	apart bool
 }
 
 // draft is a file in the making. A job may have thousands of a few points each, and a slice.Builder takes
@@ -127,18 +128,18 @@ func (d *draft) finish(ctx context.Context, w *Writer) (data []byte, err error) 
 
 // NewWriter starts a job's files.
 func (s *Store) NewWriter(job Job) *Writer {
-	return &Writer{store: s, job: job, open: map[shelf]*draft{}}
+	return &Writer{store: s, job: job, seq: job.FirstSeq, open: map[shelf]*draft{}}
 }
 
-// Add appends points of one series that lie in one window. Within a window, series never fall from call to
+// Add appends points of one series that lie in one span. Within a span, series never fall from call to
 // call, and times rise within a series.
-func (w *Writer) Add(ctx context.Context, window int64, series uint32, t []int64, v []float64) error {
-	return w.add(ctx, shelf{window, false}, series, t, v)
+func (w *Writer) Add(ctx context.Context, span cluster.Span, series uint32, t []int64, v []float64) error {
+	return w.add(ctx, shelf{span, false}, series, t, v)
 }
 
 // AddApart is Add for points that must not share a file with those given to Add.
-func (w *Writer) AddApart(ctx context.Context, window int64, series uint32, t []int64, v []float64) error {
-	return w.add(ctx, shelf{window, true}, series, t, v)
+func (w *Writer) AddApart(ctx context.Context, span cluster.Span, series uint32, t []int64, v []float64) error {
+	return w.add(ctx, shelf{span, true}, series, t, v)
 }
 
 func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v []float64) error {
@@ -152,8 +153,8 @@ func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v 
 }
 
 // Copy is Add for all of a series' points, which are a run in the job's format. It keeps the run's tier, and checks nothing.
-func (w *Writer) Copy(ctx context.Context, window int64, series uint32, run *slice.Run) error {
-	d, err := w.draftFor(ctx, shelf{window, false}, series)
+func (w *Writer) Copy(ctx context.Context, span cluster.Span, series uint32, run *slice.Run) error {
+	d, err := w.draftFor(ctx, shelf{span, false}, series)
 	if err != nil {
 		return err
 	}
@@ -174,7 +175,7 @@ func (w *Writer) Copy(ctx context.Context, window int64, series uint32, run *sli
 // draftFor returns the file that takes a series' next points.
 func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft, error) {
 	w.store.cfg.Turns.GiveWay(&w.gaveWay)
-	d, window := w.open[to], to.window
+	d := w.open[to]
 	if d != nil {
 		// Files end between series, unless one series alone is too long.
 		continues := d.Runs[len(d.Runs)-1].Series == series
@@ -188,7 +189,8 @@ func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft,
 	if d == nil {
 		id := cluster.FileID{Group: w.job.Group, Job: w.job.Index, Seq: w.seq}
 		w.seq++
-		d = &draft{Built: manifest.Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
+		ref := cluster.FileRef{ID: id, Holders: w.job.Holders(to.span), Span: to.span.Stored()}
+		d = &draft{Built: manifest.Built{Ref: ref, Window: to.span.Anchor()}}
 		w.open[to] = d
 	}
 	return d, nil
@@ -204,7 +206,7 @@ func (w *Writer) Close(ctx context.Context) ([]manifest.Built, error) {
 // endFiles stores the files that are open, so that later points go into new ones.
 func (w *Writer) endFiles(ctx context.Context) error {
 	return w.flush(ctx, slices.SortedFunc(maps.Keys(w.open), func(a, b shelf) int {
-		return cmp.Or(cmp.Compare(a.window, b.window), cmp.Compare(w.open[a].Ref.ID.Seq, w.open[b].Ref.ID.Seq))
+		return cmp.Or(cluster.CompareSpans(a.span, b.span), cmp.Compare(w.open[a].Ref.ID.Seq, w.open[b].Ref.ID.Seq))
 	}))
 }
 

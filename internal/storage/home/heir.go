@@ -118,7 +118,7 @@ func (r *replica) copyState(ctx context.Context) error {
 		data, index := r.state.EncodeCopy(l.ClusterID)
 		size = len(data)
 		id, window := cluster.FileID{Group: r.group, Job: job, Seq: cluster.StateSeq}, r.copyWindow(l)
-		ref, err := s.Store.Save(ctx, id, data, r.holdersFor(job, window), l.DurableCopies(), space.Purge)
+		ref, err := s.Store.Save(ctx, id, data, r.holdersFor(job, cluster.OneWindow(window)), l.DurableCopies(), space.Purge)
 		return &state.Copy{Job: job, Ref: ref, Window: window, Index: index}, err
 	})
 	if err == nil && !result.Stale {

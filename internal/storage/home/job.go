@@ -103,20 +103,21 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 	l := r.svc.currentLayout()
 	w := r.svc.Store.NewWriter(holder.Job{
 		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
-		Holders: func(window int64) []cluster.NodeID { return r.holdersFor(job, window) },
+		Holders: func(span cluster.Span) []cluster.NodeID { return r.holdersFor(job, span) },
 	})
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {
 			window, n := state.FirstWindow(t, l.SliceNanos)
+			span := cluster.OneWindow(window)
 			before, _ := slices.BinarySearch(t[:n], present)
 			var err error
 			switch n = cmp.Or(before, n); {
 			case col.Strings != nil:
-				err = w.AddText(ctx, window, before == 0, col.Series, t[:n], col.Strings[len(col.T)-len(t):])
+				err = w.AddText(ctx, span, before == 0, col.Series, t[:n], col.Strings[len(col.T)-len(t):])
 			case before > 0:
-				err = w.Add(ctx, window, col.Series, t[:n], v[:n])
+				err = w.Add(ctx, span, col.Series, t[:n], v[:n])
 			default:
-				err = w.AddApart(ctx, window, col.Series, t[:n], v[:n])
+				err = w.AddApart(ctx, span, col.Series, t[:n], v[:n])
 			}
 			if err != nil {
 				return err

@@ -58,12 +58,12 @@ func (r *replica) readTopology(ctx context.Context) error {
 	return err
 }
 
-// holdersFor returns the nodes on which a job is to store a file of a window. If the window has yet to leave all its
+// holdersFor returns the nodes on which a job is to store a file of a span. If the span has yet to leave all its
 // holders, the file joins it there, and they move together.
-func (r *replica) holdersFor(job uint64, window int64) []cluster.NodeID {
+func (r *replica) holdersFor(job uint64, span cluster.Span) []cluster.NodeID {
 	for {
 		l := r.svc.currentLayout()
-		if nodes := l.Beside(r.state.HoldersOf(window), r.group, window); r.countOn(job, l, nodes) {
+		if nodes := l.Beside(r.state.HoldersOf(span), r.group, span.Anchor()); r.countOn(job, l, nodes) {
 			return nodes
 		}
 	}
@@ -170,7 +170,7 @@ func (r *replica) readyFiles(ctx context.Context, entry state.Entry) error {
 func (r *replica) secure(ctx context.Context, job uint64, files []state.FileInfo) error {
 	l, unlisted := r.svc.currentLayout(), make([]holder.Unlisted, len(files))
 	for i, f := range files {
-		unlisted[i] = holder.Unlisted{Ref: f.Ref, Copies: min(l.DurableCopies(), len(f.Ref.Holders)), Holders: func() []cluster.NodeID { return r.holdersFor(job, f.Window) }}
+		unlisted[i] = holder.Unlisted{Ref: f.Ref, Copies: min(l.DurableCopies(), len(f.Ref.Holders)), Holders: func() []cluster.NodeID { return r.holdersFor(job, f.Span()) }}
 	}
 	return r.svc.Store.Secure(ctx, unlisted, l.Serves)
 }

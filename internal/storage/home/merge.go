@@ -25,14 +25,9 @@ const (
 )
 
 // merge is the group's upkeep.Merger.
-func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64, pieceOf []uint64) error {
+func (r *replica) merge(ctx context.Context, merges []*manifest.Merge, points int64, pieceOf []uint64) error {
 	result, err := r.runJob(ctx, "compact", new(state.Begin), func(job uint64, _ []uint32) (state.Entry, error) {
-		merge.Job, merge.Holders = job, r.holdersFor(job, merge.Window)
-		merge.Copies, merge.MaxPoints = r.svc.currentLayout().DurableCopies(), r.svc.Tuning.FilePoints
-		if len(merge.Holders) < merge.Copies {
-			return nil, cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
-		}
-		return r.buildMerge(ctx, merge, points, &state.Compact{Job: job, PieceOf: pieceOf})
+		return r.buildMerges(ctx, merges, points, &state.Compact{Job: job, PieceOf: pieceOf})
 	})
 	if err != nil || result.Stale {
 		return cmp.Or(err, upkeep.ErrStale)
@@ -43,25 +38,42 @@ func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64
 	return nil
 }
 
-// buildMerge completes the entry, or returns nil if the merge is stale.
-func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, points int64, entry *state.Compact) (state.Entry, error) {
-	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, timeLimit(merge, points))
+// buildMerges completes the entry, or returns nil if the job is stale.
+func (r *replica) buildMerges(ctx context.Context, merges []*manifest.Merge, points int64, entry *state.Compact) (state.Entry, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r.svc.Runtime.Go(func() { r.cancelOnceClosed(ctx, merge.Job, cancel) })
-	for _, input := range merge.Inputs {
-		entry.Inputs = append(entry.Inputs, input.ID)
+	r.svc.Runtime.Go(func() { r.cancelOnceClosed(ctx, entry.Job, cancel) })
+	for _, merge := range merges {
+		merge.Job, merge.FirstSeq = entry.Job, uint32(len(entry.Files))
+		for _, input := range merge.Inputs {
+			if !slices.Contains(entry.Inputs, input.ID) {
+				entry.Inputs = append(entry.Inputs, input.ID)
+			}
+		}
+		files, err := r.buildMerge(ctx, merge, points)
+		if !r.isOpen(entry.Job) {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		entry.Files = append(entry.Files, files...)
 	}
-	err := r.state.Trim(merge)
-	if err != nil {
+	return entry, nil
+}
+
+func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, points int64) ([]manifest.Built, error) {
+	merge.Holders = r.holdersFor(merge.Job, merge.Into())
+	merge.Copies, merge.MaxPoints = r.svc.currentLayout().DurableCopies(), r.svc.Tuning.FilePoints
+	if len(merge.Holders) < merge.Copies {
+		return nil, cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
+	}
+	if err := r.state.Trim(merge); err != nil || len(merge.Series) == 0 {
 		return nil, err
 	}
-	if len(merge.Series) > 0 {
-		entry.Files, err = r.svc.Store.Merge(ctx, merge)
-	}
-	if !r.isOpen(merge.Job) {
-		return nil, nil
-	}
-	return entry, err
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, timeLimit(merge, points))
+	defer cancel()
+	return r.svc.Store.Merge(ctx, merge)
 }
 
 func timeLimit(merge *manifest.Merge, points int64) time.Duration {

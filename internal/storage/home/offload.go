@@ -41,7 +41,9 @@ func (g Led) State() *state.State { return g.r.state }
 func (g Led) Layout() *placement.Layout { return g.r.svc.currentLayout() }
 
 // Holders returns the nodes that a job of Transfer may name for a slice of a window.
-func (g Led) Holders(job uint64, window int64) []cluster.NodeID { return g.r.holdersFor(job, window) }
+func (g Led) Holders(job uint64, span cluster.Span) []cluster.NodeID {
+	return g.r.holdersFor(job, span)
+}
 
 // Transfer runs a job that moves slices to a store, or with recall from one, and logs the places that work returns.
 func (g Led) Transfer(ctx context.Context, recall bool, work func(ctx context.Context, job uint64) []cluster.FileRef) error {

@@ -102,7 +102,7 @@ func (r *replica) storeManifest(ctx context.Context, l *placement.Layout, id clu
 		return state.Shelf{}, err
 	}
 	window = l.Holders.Before(window) // so that a slice is seldom out of reach together with its manifest
-	ref, err := r.svc.Store.Save(ctx, id, m.Encode(), r.holdersFor(id.Job, window), l.DurableCopies(), space.Seal)
+	ref, err := r.svc.Store.Save(ctx, id, m.Encode(), r.holdersFor(id.Job, cluster.OneWindow(window)), l.DurableCopies(), space.Seal)
 	if err != nil {
 		return state.Shelf{}, err
 	}

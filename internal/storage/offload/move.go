@@ -104,7 +104,7 @@ func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to
 			ctx, cancel := m.Runtime.WithTimeout(ctx, queueTime+timeLimit(&ref))
 			defer cancel()
 			if to == 0 {
-				ref.Holders = g.Holders(job, file.Window)
+				ref.Holders = g.Holders(job, file.Span())
 				err = m.recall(ctx, g, &ref)
 			} else {
 				err = m.upload(ctx, &ref, cluster.Object{Store: to, Group: g.ID(), Job: job})
@@ -125,7 +125,7 @@ func (m *mover) move(ctx context.Context, g home.Led, files []state.FileInfo, to
 		}
 		for i, ref := range moved {
 			if ref.Offloaded() && g.Layout().ActiveCopies(&ref) < len(ref.Holders) { // no removal waits for an upload
-				moved[i].Holders = g.Holders(job, files[(first+i)%len(files)].Window)
+				moved[i].Holders = g.Holders(job, files[(first+i)%len(files)].Span())
 			}
 		}
 		return slices.DeleteFunc(moved, func(ref cluster.FileRef) bool { return len(ref.Holders) == 0 })

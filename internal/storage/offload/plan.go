@@ -20,7 +20,7 @@ func belongs(t *cluster.Topology, f state.FileInfo, now int64) uint64 {
 	if f.Ref.Offloaded() {
 		now += int64(clockSlack)
 	}
-	if t.Offloads(f.Window, now) {
+	if t.Offloads(f.Span().Last(), now) {
 		return t.Offload.To
 	}
 	return 0
@@ -28,11 +28,11 @@ func belongs(t *cluster.Topology, f state.FileInfo, now int64) uint64 {
 
 // nextJob returns some slices that should go to one place now. It leaves those of unsettled windows, which merges may soon
 // replace, unless they have been rewritten from a window in the store: a delete could otherwise bring all of that to the disks.
-func nextJob(t *cluster.Topology, files []state.FileInfo, unsettled []int64, now int64) (job []state.FileInfo, to uint64) {
-	begun := map[int64]bool{}
+func nextJob(t *cluster.Topology, files []state.FileInfo, unsettled []cluster.Span, now int64) (job []state.FileInfo, to uint64) {
+	begun := map[cluster.Span]bool{}
 	for _, f := range files {
 		if f.Ref.Offloaded() {
-			begun[f.Window] = true
+			begun[f.Span()] = true
 		}
 	}
 	var bytes int64
@@ -41,8 +41,8 @@ func nextJob(t *cluster.Topology, files []state.FileInfo, unsettled []int64, now
 		if !f.Live || place == f.Ref.StoreID() || len(job) > 0 && place != to {
 			continue
 		}
-		rewritten := begun[f.Window] && f.From != f.Added && f.Ref.Stage == cluster.Finished
-		if _, waits := slices.BinarySearch(unsettled, f.Window); waits && !f.Ref.Offloaded() && !rewritten {
+		rewritten := begun[f.Span()] && f.From != f.Added && f.Ref.Stage == cluster.Finished
+		if _, waits := slices.BinarySearchFunc(unsettled, f.Span(), cluster.CompareSpans); waits && !f.Ref.Offloaded() && !rewritten {
 			continue
 		}
 		if job, to, bytes = append(job, f), place, bytes+f.Ref.Size; len(job) == jobFiles || bytes >= jobBytes {

@@ -128,7 +128,7 @@ func (s *Service) serveUnneeded(ctx context.Context, req *filesRequest) (*Progre
 	for _, id := range req.Files {
 		i, listed := slices.BinarySearchFunc(files, id, func(f state.FileInfo, id cluster.FileID) int { return cluster.CompareFileIDs(f.Ref.ID, id) })
 		// The window of a slice that the group has forgotten is unknown, but an offloaded one can have replaced only an earlier one.
-		if listed && t.Offloads(files[i].Window, now) || !listed && id.Kind() == cluster.SliceFile && id.Job < lastUpload {
+		if listed && t.Offloads(files[i].Span().Last(), now) || !listed && id.Kind() == cluster.SliceFile && id.Job < lastUpload {
 			p.Leftovers++
 		}
 	}

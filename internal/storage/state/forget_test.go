@@ -97,7 +97,7 @@ func TestChoresNeedNoWriteLock(t *testing.T) {
 	}()
 	<-read
 	_, versions := s.Unsettled()
-	s.Settle(0, versions[0])
+	s.Settle(cluster.OneWindow(0), versions[cluster.OneWindow(0)])
 	if windows, _ := s.Unsettled(); len(windows) != 0 || len(s.TakeUnplaced()) != 2 || len(s.TakeUnnotified()) != 1 {
 		t.Error("the lists of work are wrong")
 	}

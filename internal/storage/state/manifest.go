@@ -3,7 +3,6 @@ package state
 import (
 	"maps"
 	"slices"
-	"sort"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -12,7 +11,7 @@ import (
 // file is a file that some readable index needs: a slice, or else a manifest or a copy of the state.
 type file struct {
 	ref    *cluster.FileRef // replaced, never changed, since readers share it
-	window int64            // which chooses its holders
+	window int64            // which chooses its holders; for a slice that is its span's anchor
 	outline
 	Lifetime
 
@@ -29,14 +28,16 @@ func (f *file) live() bool { return f.Until == 0 }
 
 func (f *file) isSlice() bool { return f.ref.ID.Kind() == cluster.SliceFile }
 
+func (f *file) span() cluster.Span { return f.ref.SpanAt(f.window) }
+
 func (f *file) info() FileInfo {
 	return FileInfo{f.ref, f.window, f.points, f.live(), f.last, int64(f.longest), f.From, f.Added}
 }
 
 // fileList is the group's files.
 type fileList struct {
-	files    []*file           // by ID
-	shelved  []*file           // the slices that have a shelf, by their first times
+	files    []*file // by ID
+	shelved  shelvedSlices
 	byWindow map[int64][]*file // the other slices
 	spanned  int               // windows that have any slice
 	arrivals []*Arrivals
@@ -50,7 +51,7 @@ type fileList struct {
 	lastRetired uint64                      // the latest Until of a slice
 	unplaced    map[*file]struct{}          // files with new holders, which may not be the right ones
 	allUnplaced bool                        // there were too many to list, as on a replica that does not lead
-	windows     map[int64]uint64            // the windows that may need compaction, and the version of their last change
+	windows     map[cluster.Span]uint64     // the spans that may need compaction, and the version of their last change
 	settled     int                         // have left that map since it was made
 	unnotified  map[cluster.NodeID]struct{} // holders whose files have changed
 	cleared     map[*file]uint64            // shelved slices that no tombstone up to that index hides, until a Vet says so
@@ -59,7 +60,7 @@ type fileList struct {
 
 func newFileList() fileList {
 	return fileList{
-		byWindow: map[int64][]*file{}, windows: map[int64]uint64{},
+		byWindow: map[int64][]*file{}, windows: map[cluster.Span]uint64{},
 		unplaced: map[*file]struct{}{}, unnotified: map[cluster.NodeID]struct{}{},
 		cleared: map[*file]uint64{}, dormant: map[uint32]run{},
 	}
@@ -95,10 +96,10 @@ func (m *fileList) noteUnplaced(f *file) {
 	}
 }
 
-// unsettle notes that a window may need compaction.
-func (m *fileList) unsettle(window int64) {
+// unsettle notes that a span may need compaction.
+func (m *fileList) unsettle(span cluster.Span) {
 	m.version++
-	m.windows[window] = m.version
+	m.windows[span] = m.version
 }
 
 // retire ends a live file's time at an index.
@@ -156,7 +157,7 @@ func (s *State) enter(f *file) {
 	m.touch(f)
 	if f.isSlice() {
 		m.lastRetired = max(m.lastRetired, f.Until)
-		m.unsettle(f.window)
+		m.unsettle(f.span())
 	}
 }
 
@@ -256,7 +257,7 @@ func (s *State) drop(dead func(*file) bool) {
 		return true
 	})
 	if len(thinned) > 0 {
-		m.shelved = slices.DeleteFunc(m.shelved, dead)
+		m.shelved.remove(dead)
 	}
 	for window := range thinned {
 		if m.thin(window, dead); !m.hasWindow(window) {
@@ -274,19 +275,21 @@ func (m *fileList) thin(window int64, gone func(*file) bool) {
 	}
 }
 
-// shelvedOf returns a window's part of shelved.
-func (m *fileList) shelvedOf(window int64) []*file {
-	rest := m.shelved[sort.Search(len(m.shelved), func(i int) bool { return m.shelved[i].window >= window }):]
-	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].window > window })]
-}
-
+// hasWindow reports whether any slice is listed under a window.
 func (m *fileList) hasWindow(window int64) bool {
-	return len(m.byWindow[window])+len(m.shelvedOf(window)) > 0
+	shelvedThere := func(list []*file) bool { return len(listedUnder(list, window, window)) > 0 }
+	return len(m.byWindow[window]) > 0 || slices.ContainsFunc(m.shelved[:], shelvedThere)
 }
 
-// slicesIn returns a new list.
-func (m *fileList) slicesIn(window int64) []*file {
-	return slices.Concat(m.shelvedOf(window), m.byWindow[window])
+// slicesIn returns those of exactly that span, in a new list.
+func (m *fileList) slicesIn(span cluster.Span) []*file {
+	files := slices.Clone(m.shelved.of(span))
+	for _, f := range m.byWindow[span.Anchor()] {
+		if f.ref.Span == span.Stored() {
+			files = append(files, f)
+		}
+	}
+	return files
 }
 
 // OpenJobs returns the jobs that have begun and not ended.
@@ -313,6 +316,9 @@ type FileInfo struct {
 	LongestRun  int64
 	From, Added uint64 // as in Lifetime
 }
+
+// Span returns the windows within which a slice lies.
+func (f FileInfo) Span() cluster.Span { return f.Ref.SpanAt(f.Window) }
 
 // FileList is a replica's manifest at one moment.
 type FileList struct {

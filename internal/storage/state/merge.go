@@ -8,7 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// MergeOf returns the merge of some files of one window, with its Inputs and Series filled in. It lists each series'
+// MergeOf returns the merge of some files of one span, with its Inputs and Series filled in. It lists each series'
 // inputs without the lock, as that takes long in a large group.
 func (s *State) MergeOf(files []*LiveFile) (*manifest.Merge, error) {
 	tables, err := s.tablesOf(files)
@@ -22,7 +22,7 @@ func (s *State) MergeOf(files []*LiveFile) (*manifest.Merge, error) {
 		}
 	}
 	slices.Sort(runs)
-	merge, places := &manifest.Merge{Group: s.group, Window: files[0].Window}, make([]int, len(runs))
+	merge, places := &manifest.Merge{Group: s.group, Window: files[0].Window, Span: files[0].Ref.Span}, make([]int, len(runs))
 	for from, to := 0, 0; from < len(runs); from = to {
 		for ; to < len(runs) && runs[to]>>32 == runs[from]>>32; to++ {
 			places[to] = int(uint32(runs[to]))

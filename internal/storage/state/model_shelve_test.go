@@ -29,7 +29,7 @@ func (w *world) fetch(wanted []Shelved) (tables []*Table, _ error) {
 	return tables, nil
 }
 
-func (w *world) liveFiles(window int64) []*LiveFile {
+func (w *world) liveFiles(window cluster.Span) []*LiveFile {
 	files, err := w.s.LiveFiles(window)
 	if err != nil {
 		w.t.Fatal(err)

@@ -223,16 +223,20 @@ func (w *world) settle(part batch.Part, result *Result, judged uint64) {
 	}
 }
 
+// someLength is that of a span. A release may put a series' points in any.
+func someLength(n uint64) int64 { return []int64{1, 1, 1, 4, 1, 4, 16}[n%7] }
+
 func (w *world) build(job uint64, columns []Column) []manifest.Built {
 	var built []manifest.Built
 	for _, col := range columns {
 		for i, t := range col.T {
-			window := cluster.WindowOf(t, testWindow)
-			k := slices.IndexFunc(built, func(b manifest.Built) bool { return b.Window == window })
+			span := cluster.SpanAround(cluster.WindowOf(t, testWindow), someLength(job+uint64(col.Series/4)))
+			k := slices.IndexFunc(built, func(b manifest.Built) bool { return b.Ref.SpanAt(b.Window) == span })
 			if k < 0 {
 				id := cluster.FileID{Job: job, Seq: uint32(len(built))}
 				w.files[id] = map[uint32]manifest.Points{}
-				k, built = len(built), append(built, manifest.Built{Ref: cluster.FileRef{ID: id, Holders: []cluster.NodeID{1}}, Window: window})
+				ref := cluster.FileRef{ID: id, Holders: []cluster.NodeID{1}, Span: span.Stored()}
+				k, built = len(built), append(built, manifest.Built{Ref: ref, Window: span.Anchor()})
 			}
 			b := &built[k]
 			run := w.files[b.Ref.ID][col.Series]
@@ -307,9 +311,10 @@ func (w *world) seal() {
 	})
 }
 
-// compact merges any of a window's files, as a release may choose them as it likes.
+// compact merges any of a span's files, as a release may choose them as it likes.
 func (w *world) compact() {
-	files := slices.DeleteFunc(w.liveFiles(w.rng.Int64N(2*testSpan/testWindow)-1), func(*LiveFile) bool { return w.rng.IntN(4) == 0 })
+	span := cluster.SpanAround(w.rng.Int64N(2*testSpan/testWindow)-1, someLength(w.index))
+	files := slices.DeleteFunc(w.liveFiles(span), func(*LiveFile) bool { return w.rng.IntN(4) == 0 })
 	if len(files) > 0 {
 		w.merge(files)
 	}

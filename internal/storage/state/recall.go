@@ -162,7 +162,7 @@ func (rd *reading) toRecall(after uint64, needs func(*file) bool) (files []*file
 		}
 	}
 	if rd.s.ShelvedSeal > rd.index {
-		for _, f := range m.shelved {
+		for f := range m.shelved.each {
 			if f.shelvedAt > after && rd.unseals(f) {
 				files = append(files, f)
 			}

@@ -172,7 +172,7 @@ func (fr *freeing) finish() {
 		if s.wasteOf(f.table()).Expired == f.points {
 			s.manifest.retire(f, s.Applied)
 		}
-		s.manifest.unsettle(f.window)
+		s.manifest.unsettle(f.span())
 	}
 	if len(fr.passed) == 0 {
 		return
@@ -193,7 +193,7 @@ func (s *State) expireShelved(passed []span, earliest int64) {
 			if !f.live() || f.leastLast > times.last {
 				continue
 			}
-			if m.unsettle(f.window); f.last < earliest {
+			if m.unsettle(f.span()); f.last < earliest {
 				m.retire(f, s.Applied)
 			}
 		}

@@ -2,11 +2,8 @@ package state
 
 import (
 	"fmt"
-	"iter"
 	"maps"
 	"math"
-	"slices"
-	"sort"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -53,7 +50,7 @@ func (e *Shelve) apply(s *State, _ []byte) *Result {
 		}
 	}
 	s.drop((*file).isEmptyManifest) // a holder that has lost one is not ready until then
-	slices.SortFunc(m.shelved, compareFiles)
+	m.shelved.sort()
 	m.byWindow, s.LastShelve = maps.Collect(maps.All(m.byWindow)), s.Applied // a map never shrinks
 	s.countRetired()
 	return &Result{}
@@ -83,7 +80,8 @@ func (s *State) shelve(f, shelf *file) {
 		m.bytes -= f.bytes()
 	}
 	m.thin(f.window, func(other *file) bool { return other == f })
-	f.runs, f.devices, f.shelvedAt, m.shelved = nil, 0, s.Applied, append(m.shelved, f)
+	f.runs, f.devices, f.shelvedAt = nil, 0, s.Applied
+	m.shelved.add(f)
 	s.ShelvedAdded, s.ShelvedSeal = max(s.ShelvedAdded, f.Added), max(s.ShelvedSeal, f.Sealed)
 }
 
@@ -99,22 +97,6 @@ func (e *Vet) apply(s *State, _ []byte) *Result {
 		}
 	}
 	return &Result{}
-}
-
-// shelvedIn yields the shelved slices that reach into [first, last], latest first.
-func (m *fileList) shelvedIn(first, last int64) iter.Seq[*file] {
-	return func(yield func(*file) bool) {
-		all := m.shelved
-		for i := sort.Search(len(all), func(i int) bool { return all[i].first > last }) - 1; i >= 0; i-- {
-			f := all[i]
-			if f.last >= first && !yield(f) {
-				return
-			}
-			if f.first <= first && i > 0 && all[i-1].window < f.window { // no slice leaves its window
-				return
-			}
-		}
-	}
 }
 
 // mayHave reports whether a shelved slice may have a point of a series in [first, last].
@@ -153,7 +135,7 @@ func (s *State) shelvedSince(first, last int64, since uint64) bool {
 func (m *fileList) unsettleShelved(first, last int64) {
 	for f := range m.shelvedIn(first, last) {
 		if f.live() {
-			m.unsettle(f.window)
+			m.unsettle(f.span())
 		}
 	}
 }
@@ -186,7 +168,7 @@ func (s *State) restoreShelves(header *storedState) error {
 		}
 		s.enter(&file{ref: new(other.Ref), window: other.Window, Lifetime: Lifetime{From: other.From, Until: other.Until}})
 	}
-	m.shelved = make([]*file, len(header.Shelved))
+	windows := map[int64]struct{}{}
 	for i := range header.Shelved {
 		stored := &header.Shelved[i]
 		shelf := m.find(stored.Manifest)
@@ -197,15 +179,13 @@ func (s *State) restoreShelves(header *storedState) error {
 			ref: new(stored.Ref), window: stored.Window, Lifetime: stored.Lifetime, shelf: shelf, shelvedAt: 1, vetted: stored.Vetted,
 			outline: outline{stored.First, stored.Last, stored.LeastLast, stored.Points, stored.Longest, stored.Series, stored.FirstSeries, stored.LastSeries},
 		}
-		shelf.listed, m.shelved[i] = shelf.listed+1, f
+		shelf.listed++
+		windows[f.window] = struct{}{}
+		m.shelved.add(f)
 		s.enter(f)
 	}
-	slices.SortFunc(m.shelved, compareFiles)
-	for i, f := range m.shelved {
-		if i == 0 || f.window != m.shelved[i-1].window {
-			m.spanned++
-		}
-	}
+	m.shelved.sort()
+	m.spanned += len(windows)
 	for _, stored := range header.Spans {
 		r := s.index.byID(stored.Series)
 		if r == nil {

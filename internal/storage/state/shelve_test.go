@@ -137,7 +137,7 @@ func TestBothHalvesOfASplitReadAndRewriteShelvedSlices(t *testing.T) {
 		for _, v := range reading.Views {
 			half.want("a series is its own", cluster.HomeOf(v.Series.Device, 2) == half.group && len(v.Runs) == 1 && v.Runs[0].File.ID.Group == half.group)
 		}
-		files, err := half.LiveFiles(0)
+		files, err := half.LiveFiles(cluster.OneWindow(0))
 		half.want("it waits for a rewrite", err == nil && files[0].Holed && half.KeepsForeignRuns())
 		half.want("its manifest has its name", half.FilesOf(cluster.ManifestFile)[0].Ref.ID.Group == half.group)
 		shown += len(reading.Views)

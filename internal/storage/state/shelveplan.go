@@ -62,7 +62,7 @@ func (s *State) PlanShelves(p *Shelving) (shelves [][]cluster.FileID) {
 		if !p.allows(f) {
 			continue
 		}
-		if _, unsettled := m.windows[f.window]; f.live() && !unsettled && (f.last < p.RecentFirst || f.first > p.NearLast) {
+		if _, unsettled := m.windows[f.span()]; f.live() && !unsettled && (f.last < p.RecentFirst || f.first > p.NearLast) {
 			chosen, bytes = append(chosen, f), bytes+f.bytes()
 		} else {
 			others = append(others, f)
@@ -89,11 +89,11 @@ func (s *State) PlanShelves(p *Shelving) (shelves [][]cluster.FileID) {
 	return shelves
 }
 
-// SlicesOf returns those that a manifest lists, in the order of their times.
+// SlicesOf returns those that a manifest lists.
 func (s *State) SlicesOf(manifest cluster.FileID) (ids []cluster.FileID) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, f := range s.manifest.shelved {
+	for f := range s.manifest.shelved.each {
 		if f.shelf.ref.ID == manifest {
 			ids = append(ids, f.ref.ID)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
 )
@@ -113,7 +114,7 @@ type eraser struct {
 	taken       *head.Selection
 	buried      Buried     // the last, whose times the next may share
 	previous    *head.Head // that lost points
-	windows     map[int64]struct{}
+	windows     map[cluster.Span]struct{}
 }
 
 func (s *State) newEraser(first, last int64) *eraser {
@@ -121,7 +122,7 @@ func (s *State) newEraser(first, last int64) *eraser {
 	s.manifest.unsettleShelved(first, last)
 	return &eraser{
 		s: s, first: first, last: last, taken: head.Between(first, last),
-		previous: new(head.Head), windows: map[int64]struct{}{},
+		previous: new(head.Head), windows: map[cluster.Span]struct{}{},
 	}
 }
 
@@ -134,9 +135,9 @@ func (e *eraser) erase(r *record) []int64 {
 			continue
 		}
 		t.hiddenFile = run.file
-		if _, seen := e.windows[run.file.window]; !seen {
-			e.windows[run.file.window] = struct{}{}
-			s.manifest.unsettle(run.file.window)
+		if _, seen := e.windows[run.file.span()]; !seen {
+			e.windows[run.file.span()] = struct{}{}
+			s.manifest.unsettle(run.file.span())
 		}
 	}
 	if t.hiddenFile == nil {

@@ -12,13 +12,13 @@ import (
 
 // This is what a leader reads to plan its merges. Package upkeep has the plans, on which replicas need not agree.
 
-// Unsettled returns the windows that may need compaction, each with a number that changes when it does.
-func (s *State) Unsettled() (windows []int64, versions map[int64]uint64) {
+// Unsettled returns the spans that may need compaction, each with a number that changes when it does.
+func (s *State) Unsettled() (spans []cluster.Span, versions map[cluster.Span]uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	s.workMu.Lock()
 	defer s.workMu.Unlock()
-	return slices.Sorted(maps.Keys(s.manifest.windows)), maps.Clone(s.manifest.windows)
+	return slices.SortedFunc(maps.Keys(s.manifest.windows), cluster.CompareSpans), maps.Clone(s.manifest.windows)
 }
 
 // NewestWindow returns the last window that has a file, up to limit.
@@ -28,12 +28,12 @@ func (s *State) NewestWindow(limit int64) int64 {
 	if len(s.manifest.byWindow[limit]) > 0 {
 		return limit
 	}
-	newest, shelved := int64(math.MinInt64), s.manifest.shelved
+	newest, shelved := int64(math.MinInt64), *s.manifest.shelved.ofLength(1)
 	if at := sort.Search(len(shelved), func(i int) bool { return shelved[i].window > limit }); at > 0 {
 		newest = shelved[at-1].window
 	}
-	for window := range s.manifest.byWindow {
-		if window <= limit {
+	for window, files := range s.manifest.byWindow {
+		if window <= limit && slices.ContainsFunc(files, func(f *file) bool { return f.ref.Span == 0 }) {
 			newest = max(newest, window)
 		}
 	}
@@ -43,17 +43,17 @@ func (s *State) NewestWindow(limit int64) int64 {
 // isAhead reports whether a time had not yet come when the last job began.
 func (s *State) isAhead(t int64) bool { return s.Present != 0 && t >= s.Present }
 
-// Settle takes a window off that list, unless it has changed again.
-func (s *State) Settle(window int64, version uint64) {
+// Settle takes a span off that list, unless it has changed again.
+func (s *State) Settle(span cluster.Span, version uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	s.workMu.Lock()
 	defer s.workMu.Unlock()
 	m := &s.manifest
-	if m.windows[window] != version {
+	if m.windows[span] != version {
 		return
 	}
-	delete(m.windows, window)
+	delete(m.windows, span)
 	if m.settled++; m.settled > 4*len(m.windows) { // a map never shrinks
 		m.windows, m.settled = maps.Collect(maps.All(m.windows)), 0
 	}
@@ -73,8 +73,8 @@ type LiveFile struct {
 	runs *runTable // see OpenFiles
 }
 
-// LiveFiles returns those of a window. That may visit every run, so it lets entries be applied between files.
-func (s *State) LiveFiles(window int64) (live []*LiveFile, _ error) {
+// LiveFiles returns those of exactly that span. That may visit every run, so it lets entries be applied between files.
+func (s *State) LiveFiles(span cluster.Span) (live []*LiveFile, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	add := func(f *file, waste Waste) {
@@ -84,7 +84,7 @@ func (s *State) LiveFiles(window int64) (live []*LiveFile, _ error) {
 		})
 	}
 	rd := s.newReading(s.Applied, new(Selection))
-	for _, f := range s.manifest.slicesIn(window) {
+	for _, f := range s.manifest.slicesIn(span) {
 		switch {
 		case !f.live():
 		case !s.mayHaveWaste(f):

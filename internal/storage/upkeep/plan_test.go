@@ -69,7 +69,7 @@ func (w *week) seal() {
 
 // work does the tasks that the window has now, and reports whether there were any.
 func (w *week) work() bool {
-	files, err := w.state.LiveFiles(0)
+	files, err := w.state.LiveFiles(cluster.OneWindow(0))
 	if err = cmp.Or(err, w.state.OpenFiles(files)); err != nil {
 		w.t.Fatal(err)
 	}

@@ -22,8 +22,8 @@ const noWindow = math.MaxInt64
 // ErrStale is the end of a merge whose inputs or job have gone meanwhile.
 var ErrStale = errors.New("the merge is stale")
 
-// Merger does a merge of so many points as one job. pieceOf goes into its state.Compact.
-type Merger func(ctx context.Context, m *manifest.Merge, points int64, pieceOf []uint64) error
+// Merger does some merges of so many points as one job, which replaces all their inputs. pieceOf goes into its state.Compact.
+type Merger func(ctx context.Context, merges []*manifest.Merge, points int64, pieceOf []uint64) error
 
 // Scheduler keeps one group's files in shape while this node leads it. Due and Dispatch are called one at a time.
 type Scheduler struct {
@@ -112,7 +112,7 @@ func (s *Scheduler) Dispatch(ctx context.Context) {
 func (s *Scheduler) laneFor(w *window, t *task) *lane {
 	prompt, unhurried := s.lanes[:1], s.lanes[1:4]
 	if t.readsStore() {
-		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id), space.Tight) != nil { // its files take space until they are offloaded too
+		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id.Anchor()), space.Tight) != nil { // its files take space until they are offloaded too
 			return nil
 		}
 		prompt, unhurried = s.lanes[4:], s.lanes[4:]
@@ -132,7 +132,7 @@ func (s *Scheduler) laneFor(w *window, t *task) *lane {
 	case purge:
 		return s.free(prompt)
 	case finish:
-		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id), space.Tight) != nil {
+		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id.Anchor()), space.Tight) != nil {
 			return nil
 		}
 	}
@@ -197,7 +197,7 @@ func (s *Scheduler) run(ctx context.Context, t *task, unhurried bool) error {
 	if unhurried && s.idle() && !s.loading() {
 		m.Cores = s.Cores / 2 // the others are for live writes
 	}
-	return s.merge(ctx, m, pointsOf(t.files), t.names)
+	return s.merge(ctx, []*manifest.Merge{m}, pointsOf(t.files), t.names)
 }
 
 // collect frees a lane whose task has ended.

@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,9 +8,9 @@ import (
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// window is one that may need work.
+// window is a span that may need work. One of several windows is old, and is kept like any old window.
 type window struct {
-	id      int64
+	id      cluster.Span
 	version uint64        // of the state's list
 	added   uint64        // the last entry that brought it points
 	addedAt time.Duration // when that was seen
@@ -51,7 +50,7 @@ func (s *Scheduler) observe() {
 	}
 	windows, written := make([]*window, len(ids)), int64(noWindow)
 	for i, id := range ids {
-		w := &window{id: id, addedAt: now}
+		w, newest := &window{id: id, addedAt: now}, id == cluster.OneWindow(s.newest)
 		if at, known := slices.BinarySearchFunc(s.windows, id, (*window).compare); known {
 			w = s.windows[at]
 		}
@@ -59,19 +58,19 @@ func (s *Scheduler) observe() {
 			w.resumed, w.stale = false, true
 		}
 		// Each round of a change of label adds to every window. Only one that is to leave the disks is merged in between.
-		regrouping := s.Layout().Gathering() && !s.Layout().Offloads(id, s.Runtime.Wall().UnixNano())
-		quiet := now-w.addedAt >= s.quietAfter(id == s.newest, regrouping)
+		regrouping := s.Layout().Gathering() && !s.Layout().Offloads(id.Last(), s.Runtime.Wall().UnixNano())
+		quiet := now-w.addedAt >= s.quietAfter(newest, regrouping)
 		w.stale = w.stale || w.version != versions[id] || w.quiet != quiet || look && (w.lacking || w.quiet)
 		w.version, w.quiet, windows[i] = versions[id], quiet, w
-		if id == s.newest && !quiet {
-			written = id
+		if newest && !quiet {
+			written = id.First
 		}
 	}
 	s.windows, s.term = windows, stats.Term
 	s.written.Store(written)
 }
 
-func (w *window) compare(id int64) int { return cmp.Compare(w.id, id) }
+func (w *window) compare(id cluster.Span) int { return cluster.CompareSpans(w.id, id) }
 
 // plan finds a window's next tasks, and takes it off the state's list if it will need none.
 func (s *Scheduler) plan(w *window) {
@@ -90,8 +89,9 @@ func (s *Scheduler) plan(w *window) {
 			w.added, w.addedAt, w.quiet = f.Added, s.Runtime.Now(), false
 		}
 	}
+	newest := w.id == cluster.OneWindow(s.newest)
 	p := policy{
-		filePoints: int64(s.FilePoints), quiet: w.quiet, written: w.id == s.newest && !w.quiet, mayFinish: w.quiet || w.id == s.newest,
+		filePoints: int64(s.FilePoints), quiet: w.quiet, written: newest && !w.quiet, mayFinish: w.quiet || newest,
 		tierSpan: uint64(s.Layout().SliceNanos / 4), aged: s.aged,
 	}
 	w.plan(files, p)
