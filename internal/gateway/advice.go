@@ -12,10 +12,12 @@ import (
 
 // overBudget refuses a chart, and says what would fit in its place.
 func (q *query) overBudget(ctx context.Context, b chartBill) error {
-	each, travelling := b.lines.Bytes/max(1, b.Series)+1, q.mostTravelBytes(2, b.lines.FixedBytes-wire.SeriesBytes*b.Series)
+	file, all := wire.FileBytes(&q.spec), max(1, b.Series)
+	each, travelling := (b.lines.Bytes-file*b.Files)/all+1, q.mostTravelBytes(2, b.lines.FixedBytes-wire.SeriesBytes*b.Series)
 	fewerSeries := sort.Search(int(b.Series), func(i int) bool {
 		series := int64(i + 1)
-		return !q.fits(b, series, q.spec.Points, series*each+travelling+b.scratch)
+		files := min(b.Files, series*b.Runs/all+1)
+		return !q.fits(b, series, q.spec.Points, series*each+file*files+travelling+b.scratch)
 	})
 	advice := "a shorter range"
 	if fewerSeries > 0 {
@@ -84,11 +86,11 @@ func (q *query) mostGapBytes(lines wire.Bill, series int64, points int) int64 {
 	spec := stitch.Spec{Start: q.spec.Start, End: q.spec.End, GapNanos: q.spec.GapNanos, MaxGaps: mostGaps(series, points)}
 	all := max(1, lines.Series)
 	raw := max(lines.RawPoints/all+1, gapAllowance/max(1, series)) // a bill leaves out those that levels stand in for
-	return series * spec.GapBytes(raw, int(mostSlices(lines)/all)+1)
+	return series * spec.GapBytes(raw, int(q.mostPieces(lines)/all)+1)
 }
 
-// mostSlices bounds the slices that a bill is for.
-func mostSlices(b wire.Bill) int64 {
-	cheapest := stitch.Spec{Method: chart.M4}
-	return (b.FixedBytes - wire.SeriesBytes*b.Series) / cheapest.Bytes(0, 1)
+// mostPieces bounds the pieces that a bill is for.
+func (q *query) mostPieces(b wire.Bill) int64 {
+	cheapest := stitch.Spec{Method: q.spec.Method}
+	return (b.FixedBytes - wire.SeriesBytes*b.Series - wire.RunBytes*b.Runs - wire.FileBytes(&q.spec)*b.Files) / cheapest.Bytes(0, 1)
 }

@@ -62,13 +62,13 @@ func TestWhatARefusalProposesFitsAnAggregate(t *testing.T) {
 
 func TestWhatARefusalProposesFitsOnTheGrid(t *testing.T) {
 	const second = 1e9
-	w := newWorld(1, 3, 2)
+	w := newWorld(1, 6, 2)
 	times, values := make([]int64, 4000), make([]float64, 4000)
 	for i := range times {
 		times[i] = int64(i) * 10 * second
 	}
 	for range 600 {
-		w.add("a", times, values, func(i int) int { return i / 20 }, func(int) []cluster.NodeID { return w.topo.Groups[0].Replicas })
+		w.add("a", times, values, func(i int) int { return i / 20 }, func(file int) []cluster.NodeID { return w.nodesOfSide(file % 2) })
 	}
 	w.run(t, func() {
 		req := request("a", 100_000)

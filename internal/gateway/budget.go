@@ -54,11 +54,11 @@ func (q *query) price(groups []*groupPlan) chartBill {
 	var gaps, longest int64
 	for _, g := range groups {
 		for i := range g.Series {
-			raw, slices := g.Series[i].Size()
-			gaps, longest = gaps+q.spec.GapBytes(raw, slices), max(longest, raw)
+			raw, pieces := g.Series[i].Size()
+			gaps, longest = gaps+q.spec.GapBytes(raw, pieces), max(longest, raw)
 		}
 		if b := g.Bill; g.dropped() {
-			gaps, longest = gaps+b.Series*q.spec.GapBytes(b.RawPoints/b.Series, int(mostSlices(b)/b.Series)), max(longest, b.RawPoints/b.Series)
+			gaps, longest = gaps+b.Series*q.spec.GapBytes(b.RawPoints/b.Series, int(q.mostPieces(b)/b.Series)), max(longest, b.RawPoints/b.Series)
 		}
 	}
 	absent := wire.SeriesBytes * max(0, int64(len(q.scope.Exact))-total.Series)
@@ -94,7 +94,7 @@ func (q *query) unspent(groups []*groupPlan) int64 {
 	if q.spec.Method != "" {
 		total = q.price(groups).Bill
 	}
-	return chart.BudgetBytes - total.Bytes - q.neighbourBytes(total.Series)
+	return chart.BudgetBytes - q.billed - total.Bytes - q.neighbourBytes(total.Series)
 }
 
 // neighbourBytes is about the most that a chart's neighbours add to its bill.
@@ -103,12 +103,4 @@ func (q *query) neighbourBytes(series int64) int64 {
 		return 0
 	}
 	return wire.SeriesBytes * series
-}
-
-// spareBytes returns what a chart of many slices may reserve beyond its bill, to save rounds by guessing longer.
-func spareBytes(b wire.Bill, method chart.Method) int64 {
-	if method == chart.M4 || b.FixedBytes < 16<<10*b.Series {
-		return 0
-	}
-	return min(8*b.FixedBytes, chart.BudgetBytes-b.Bytes, 16<<20)
 }

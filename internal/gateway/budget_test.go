@@ -27,17 +27,39 @@ func BenchmarkBudget(b *testing.B) {
 						}
 						req := request("a", chart.DefaultPoints)
 						req.Method, req.Start, req.End = method, w.stored[0].t[7], w.stored[0].t[points-7]
-						cost, peak := w.measure(b, req)
-						b.ReportMetric(0, "ns/op")
-						b.ReportMetric(float64(cost.Rounds), "rounds")
-						b.ReportMetric(float64(cost.ReservedBytes)/(1<<20), "MiB-reserved")
-						b.ReportMetric(float64(cost.MovedBytes)/(1<<20), "MiB-moved")
-						b.ReportMetric(float64(peak)/(1<<20), "MiB-held")
+						w.report(b, req)
 					})
 				}
 			})
 		}
 	}
+}
+
+// BenchmarkBudgetOfThirtyYears is the same for weekly runs in shared files. At cluster version 6 no piece sends hulls.
+func BenchmarkBudgetOfThirtyYears(b *testing.B) {
+	for _, shape := range []string{"walk", "zigzag", "ramp", "arc", "bits"} {
+		for _, c := range []struct {
+			method  chart.Method
+			points  int
+			version cluster.Version
+		}{{chart.LTTB, 1500, 7}, {chart.LTTB, 1500, 6}, {chart.LTTB, 4000, 7}, {chart.LTTB, 4000, 6}, {chart.M4, 1500, 7}} {
+			b.Run(fmt.Sprintf("%s/%s/%d/version%d", shape, c.method, c.points, c.version), func(b *testing.B) {
+				w := newWorld(1, 12, 16)
+				w.topo.ClusterVersion = c.version
+				w.addWeeks(shape, 200, thirtyYears, 50)
+				w.report(b, w.whole(c.method, c.points))
+			})
+		}
+	}
+}
+
+func (w *world) report(b *testing.B, req *chart.Request) {
+	cost, peak := w.measure(b, req)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(cost.Rounds), "rounds")
+	b.ReportMetric(float64(cost.ReservedBytes)/(1<<20), "MiB-reserved")
+	b.ReportMetric(float64(cost.MovedBytes)/(1<<20), "MiB-moved")
+	b.ReportMetric(float64(peak)/(1<<20), "MiB-held")
 }
 
 func (w *world) shape(name string, n int) ([]int64, []float64) {

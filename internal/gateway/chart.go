@@ -72,7 +72,8 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	}
 	q.arena = arenas.Get().(*arena)
 	defer func() { q.arena.release() }()
-	groups, bill, err := q.firstPlan(ctx)
+	groups, bill, err := q.plan(ctx)
+	stored := bill
 	var derived *derivedChart
 	if err == nil && len(q.scope.Derived) > 0 {
 		derived, err = q.planDerived(ctx, &bill)
@@ -84,9 +85,9 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	q.allowEveryGap(groups, &bill)
-	spare := spareBytes(bill, q.spec.Method)
-	margins := q.chooseSketches(groups, min(mostMarginBytes, chart.BudgetBytes-bill.Bytes-spare))
-	cost := chartCost(likely(bill, groups), q.spec.Points, max(bill.Bytes+spare+margins, wire.SeriesBytes))
+	allowed := q.allow(groups, bill)
+	margins := q.chooseSketches(groups, min(mostMarginBytes, chart.BudgetBytes-allowed.bytes))
+	cost := chartCost(likely(bill, groups), q.spec.Points, max(allowed.bytes+margins, wire.SeriesBytes))
 	if q.holding != nil {
 		cost = q.refreshCost(cost, bill)
 	} else {
@@ -102,19 +103,22 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	if waited {
-		groups, _, err = q.plan(ctx)
-		if err != nil {
+		if groups, _, err = q.plan(ctx); err != nil {
 			return nil, err
 		}
 		q.chooseSketches(groups, margins)
 	}
 
-	held, err := q.sample(ctx, q.plansOf(groups), spare)
+	q.billed = bill.Bytes
+	held, err := q.sample(ctx, q.plansOf(groups), allowed)
 	if err == nil {
 		err = q.addNeighbours(ctx, held)
 	}
 	if err == nil && derived != nil {
-		err = derived.addLines(ctx, held)
+		err = q.untilDone(func() error { return derived.addLines(ctx, held) }, func() (err error) {
+			derived, err = q.planDerived(ctx, new(stored))
+			return err
+		})
 	}
 	if err != nil {
 		return nil, alsoNaming(err, q.sidesOutOfReach)
@@ -129,18 +133,6 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Step: q.spec.Step, Lines: held.lines, Neighbours: q.neighbours, Cost: q.spent(),
 		OnCore: onCore, Release: release,
 	}, nil
-}
-
-// firstPlan may still change the snapshot.
-func (q *query) firstPlan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
-	groups, bill, err := q.plan(ctx)
-	if err != nil {
-		return nil, bill, err
-	}
-	if newer, err := q.hastenSeals(ctx, groups); err != nil || !newer {
-		return groups, bill, err
-	}
-	return q.plan(ctx)
 }
 
 func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {

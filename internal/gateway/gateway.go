@@ -24,6 +24,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/scatter"
@@ -156,7 +157,14 @@ type query struct {
 	spared     bool   // its scans, and their strings, take the values that retention has spared
 	sides      []side // where those lie
 
-	restarts   int  // that it has had
+	homes  [][]series.Series // if not nil, what byHome returns
+	billed int64             // for the plans that it is working on, which new ones must fit beside
+	owed   int64             // what its unfinished series have yet to move, while it samples them
+
+	leftAtStart int64 // of the bytes that it may move, when its unfinished work began
+	restarts    int   // of all or a part of it
+	waits       int   // see awaitPoints
+
 	repeatable bool // serve runs it, and can start it again. Only such a query has a budget for what it moves
 	// sealsUnfit says that its plan had no room for the runs of seals after the snapshot.
 	sealsUnfit bool
@@ -176,7 +184,7 @@ func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run
 	defer q.end()
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
-	q.repeatable = true
+	q.repeatable, q.leftAtStart = true, chart.BudgetBytes
 	first := *q
 	answer, err := run(limited, q)
 	for errors.Is(err, errTwins) || cluster.Is(err, cluster.Overtaken) {

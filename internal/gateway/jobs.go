@@ -56,6 +56,9 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 	s.q, s.ctx = q, ctx
 	for {
 		s.reset()
+		if err := q.replan(ctx, plans); err != nil {
+			return err
+		}
 		tasks := s.tasks
 		q.nodes.Refresh()
 		for i := range plans {

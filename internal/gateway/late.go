@@ -19,7 +19,7 @@ func (q *query) carryLate(ctx context.Context, req wire.ResolveRequest, exact []
 		return groups, nil
 	}
 	var want asking
-	room := q.unspent(groups)
+	room := min(q.unspent(groups), q.traffic.left()-q.owed)
 	for _, g := range groups {
 		if g.Late > 0 && g.Late*lateBytes <= room {
 			want.late, room = append(want.late, g.at.Group), room-g.Late*lateBytes

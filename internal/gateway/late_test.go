@@ -121,29 +121,22 @@ func (w *world) chartByCopyingRuns() {
 	}
 }
 
-// The chart's own points take most of its budget.
-func TestLatePointsAreSealedIfNothingElseFits(t *testing.T) {
+// The chart's own points take most of its bill, so its late ones cannot be carried. Its run can be copied, though.
+func TestAChartWaitsForNoSealThatItCanDoWithout(t *testing.T) {
 	const count = 1_000_000
 	times, values := make([]int64, count), make([]float64, count)
 	for i := range times {
 		times[i], values[i] = int64(i+1), float64(i%101)
 	}
-	for _, seals := range []bool{true, false} {
-		w := newWorld(1, 6, 1)
-		w.topo.Groups[0].Replicas = []cluster.NodeID{1, 2, 3}
-		store := func(late int) {
-			w.stored = nil
-			w.add("a", times, values, func(i int) int { return late * (i % 2) }, func(int) []cluster.NodeID { return []cluster.NodeID{4, 5, 6} })
+	w := newWorld(1, 6, 1)
+	w.topo.Groups[0].Replicas = []cluster.NodeID{1, 2, 3}
+	w.add("a", times, values, func(i int) int { return -(i % 2) }, func(int) []cluster.NodeID { return []cluster.NodeID{4, 5, 6} })
+	w.run(t, func() {
+		if _, took := w.nodes[0].mustChart(request("a", count)); w.sealsAsked != 0 || took > time.Second {
+			w.Failf("%d seals were asked for, and the chart took %v", w.sealsAsked, took)
 		}
-		if store(-1); seals {
-			w.seal = func() { store(1) }
-		}
-		w.run(t, func() {
-			if _, took := w.nodes[0].mustChart(request("a", count)); w.sealsAsked != 1 || took > time.Second == seals {
-				w.Failf("%d seals were asked for, and the chart took %v", w.sealsAsked, took)
-			}
-		})
-	}
+		w.checkBudgetKept()
+	})
 }
 
 func TestLatePointsDoNotGetTheLargestDashboardRefused(t *testing.T) {

@@ -80,7 +80,7 @@ func (q *query) prepareLeveled(plans []plan) {
 	const turnPoints = 16 << 10 // about half a millisecond
 	var jobs []*stitch.Leveled
 	for i := 0; i < len(plans) && q.spec.Step != 0; i++ {
-		if p := &plans[i]; len(p.active) > 0 && !p.resplit {
+		if p := &plans[i]; len(p.active) > 0 && !p.resplit && !p.stale {
 			if job, ok := p.active[0].(*stitch.Leveled); ok {
 				jobs = append(jobs, job)
 			}

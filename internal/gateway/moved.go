@@ -15,13 +15,18 @@ func (q *query) replicasMoved(nodes []cluster.NodeID) bool {
 	if now == q.topo {
 		return false
 	}
-	elsewhere := func(id cluster.NodeID) bool { return !slices.Contains(nodes, id) }
-	for g := range min(len(q.topo.Groups), len(now.Groups)) {
-		if sameNodes(q.topo.Groups[g].Members(), nodes) && slices.ContainsFunc(now.Groups[g].Replicas, elsewhere) {
+	for g := range q.topo.Groups {
+		if sameNodes(q.topo.Groups[g].Members(), nodes) && gainedReplica(now, cluster.GroupID(g), nodes) {
 			return true
 		}
 	}
 	return false
+}
+
+// gainedReplica reports whether a group has one on none of some nodes.
+func gainedReplica(now *cluster.Topology, group cluster.GroupID, nodes []cluster.NodeID) bool {
+	elsewhere := func(id cluster.NodeID) bool { return !slices.Contains(nodes, id) }
+	return int(group) < len(now.Groups) && slices.ContainsFunc(now.Groups[group].Replicas, elsewhere)
 }
 
 // groupsOn returns the groups whose members are one of some sets of nodes.

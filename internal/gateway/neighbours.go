@@ -32,7 +32,7 @@ func (q *query) aside(s *side, f func(*query) error) error {
 		s.fold.q = &sub
 	}
 	err := f(&sub)
-	q.used, q.diskUsed = sub.used, sub.diskUsed
+	q.used, q.diskUsed, q.waits = sub.used, sub.diskUsed, sub.waits
 	q.permit, q.far, q.storeLost = sub.permit, sub.far, sub.storeLost
 	q.unchecked, q.itemized = sub.unchecked, sub.itemized
 	if err != nil {
@@ -77,18 +77,7 @@ func (q *query) planSides(ctx context.Context, bill *wire.Bill) error {
 	lines := bill.Series
 	for i := range q.sides {
 		s := &q.sides[i]
-		err := q.aside(s, func(sub *query) error {
-			plan, err := fold.NewPlan(&fold.Spec{Reducers: fold.ReducersOf(sub.spec.Aggregation.Functions), Apart: true})
-			if err != nil {
-				return err
-			}
-			s.fold = newFolding(sub, plan)
-			s.fold.windowBytes = sub.spec.Aggregation.WindowBytes()
-			err = s.fold.quote(ctx)
-			s.groups = sub.resolved
-			return err
-		})
-		if err != nil {
+		if err := q.planSide(ctx, s); err != nil {
 			return err
 		}
 		bill.Bytes += s.fold.price.Bytes
@@ -103,17 +92,32 @@ func (q *query) planSides(ctx context.Context, bill *wire.Bill) error {
 	return nil
 }
 
+func (q *query) planSide(ctx context.Context, s *side) error {
+	return q.aside(s, func(sub *query) error {
+		plan, err := fold.NewPlan(&fold.Spec{Reducers: fold.ReducersOf(sub.spec.Aggregation.Functions), Apart: true})
+		if err != nil {
+			return err
+		}
+		s.fold = newFolding(sub, plan)
+		s.fold.windowBytes = sub.spec.Aggregation.WindowBytes()
+		err = s.fold.quote(ctx)
+		s.groups = sub.resolved
+		return err
+	})
+}
+
 // addNeighbours gives sorted lines their neighbours, and adds the series that have only earlier points.
 func (q *query) addNeighbours(ctx context.Context, out *lineBuffers) error {
 	for i := range q.sides {
 		s := &q.sides[i]
 		var found *chart.Aggregates
-		err := q.aside(s, func(sub *query) (err error) {
+		search := func(*query) (err error) {
 			if err = s.fold.pass(ctx); err == nil {
 				found, err = s.fold.table(chart.SetOf(s.nearest))
 			}
 			return err
-		})
+		}
+		err := q.untilDone(func() error { return q.aside(s, search) }, func() error { return q.planSide(ctx, s) })
 		if err != nil {
 			return err
 		}

@@ -1,44 +1,62 @@
 package gateway
 
 import (
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
-// A seal may take points from a head after a query has planned to read them there. The replica then fetches them back,
-// if the query's budget has room for that. If not, the query starts again, and its new plan names the seal's runs.
+// A seal may take points from a head after a query has planned to read them there. The replica then fetches them back, or
+// says that the query is overtaken. What was overtaken is planned again, and the new plan names the seal's runs.
+// The cut stays the same, so a point can overtake a query only once.
 
 const (
-	// After eagerRestarts, a query starts again only if its budget leaves no other way.
-	eagerRestarts = 3
-	// leastSpare points are cheaper to fetch than any start is.
+	// leastSpare points are cheaper to fetch than any new plan is.
 	leastSpare = 4 << 10
+	// fetchTime is what it takes the cores to fetch one.
+	fetchTime = 100 * time.Nanosecond
 )
 
 // mustFetch reports whether a new plan would not name a seal's runs either.
 func (q *query) mustFetch() bool { return q.fetchSealed || q.sealsUnfit }
 
-// spare returns a call's share of the points that the query may still move, or zero if the query cannot start again.
+// spare returns how many points a call may fetch back: its share of what it would cost to do the unfinished work again.
+// Zero sets no limit but the budget, for a query that cannot do that work again.
 func (q *query) spare() int64 {
-	if !q.repeatable || q.mustFetch() {
+	left := q.traffic.left()
+	again := q.leftAtStart - left
+	if !q.repeatable || q.mustFetch() || again > left-q.keptFromCopies() {
 		return 0
-	}
-	if q.restarts >= eagerRestarts {
-		return max(leastSpare, q.traffic.left()/stitch.PointBytes)
 	}
 	groups := len(q.resolved)
 	if groups == 0 {
 		groups = len(q.cut)
 	}
-	left := (q.traffic.left() - q.cost.Bytes) / 2 / stitch.PointBytes // the rest is for a new start
-	return max(leastSpare, left/int64(max(1, min(groups, len(q.topo.Nodes)))))
+	points := again/stitch.PointBytes + int64(q.cost.Cores/fetchTime)
+	return max(leastSpare, points/int64(max(1, min(groups, len(q.topo.Nodes)))))
 }
 
-// restart makes the query what it was at its beginning, but for what it has taken.
+// restart makes the query what it was at its beginning, but for its snapshot and what it has taken.
 func (q *query) restart(first query) {
 	q.permit.Release()
 	wire.Recycle(q.replies)
 	first.used, first.diskUsed, first.admitting, first.told = q.used, q.diskUsed, q.admitting, q.told
-	first.words, first.restarts = new(lexicon), q.restarts+1
+	first.cut, first.generation, first.metadata = q.cut, q.generation, q.metadata
+	first.words, first.restarts, first.waits, first.leftAtStart = new(lexicon), q.restarts+1, q.waits, q.traffic.left()
 	*q = first
+}
+
+// untilDone runs a planned part of a chart. Whenever that is overtaken it plans it again, and the other parts stay as they are.
+func (q *query) untilDone(run, plan func() error) error {
+	q.leftAtStart = q.traffic.left()
+	err := run()
+	for cluster.Is(err, cluster.Overtaken) {
+		q.restarts, q.topo, q.leftAtStart = q.restarts+1, q.gw.cfg.Control.Topology(), q.traffic.left()
+		if err = plan(); err == nil {
+			err = run()
+		}
+	}
+	return err
 }

@@ -43,6 +43,10 @@ type plan struct {
 	active  []stitch.Job     // those that may have more to ask
 	lists   [2][2]stitch.Job // hold those two
 
+	stale, replanned bool // see query.replan
+	denied           bool // the copies that this plan needs
+	denials          int  // of all the series' plans
+
 	finished bool // see steps.noteFinished
 }
 

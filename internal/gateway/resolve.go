@@ -73,6 +73,9 @@ func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []se
 
 // byHome returns, for each group of the query's cut, those of the readable series that may be at home in it.
 func (q *query) byHome(names []series.Series) [][]series.Series {
+	if q.homes != nil {
+		return q.homes
+	}
 	if q.readable != nil {
 		names = slices.DeleteFunc(slices.Clone(names), func(s series.Series) bool { return !q.readable.Has(s) })
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,9 +23,18 @@ type exchange interface {
 	withdraw(task int32) bool
 }
 
+// replanner is an exchange that can plan single tasks again. Where any other is overtaken, its whole round fails.
+type replanner interface {
+	isStale(task int32) bool
+	replan(task int32, denied bool)
+}
+
 // runRound has workers do the tasks. After an error that isTimeout, those that are not done were out of reach.
 func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) error {
 	calls := &workerCalls{q: q, exchange: e, tasks: tasks, fates: make([]taskFate, len(tasks))}
+	if q.repeatable {
+		calls.replanner, _ = e.(replanner)
+	}
 	err := q.nodes.Run(ctx, calls, tasks)
 	if calls.moved {
 		if ctx.Err() != nil {
@@ -33,7 +43,7 @@ func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) 
 		return errReplicasMoved
 	}
 	if len(calls.apart) > 0 && (err == nil || isTimeout(err)) {
-		return q.awaitPoints(ctx, calls.apart)
+		return cmp.Or[error](q.awaitPoints(ctx, q.groupsOn(calls.apart)), errWaited)
 	}
 	q.storeLost = q.far && isTimeout(err)
 	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && !q.far && (late.Queued > q.timeout()/4 || q.permit.Crowded()) &&
@@ -58,6 +68,7 @@ func (q *query) explain(err error) string {
 type workerCalls struct {
 	q         *query
 	exchange  exchange
+	replanner replanner // may be nil
 	tasks     []scatter.Task
 	moved     bool // a task was dropped, as its replicas had moved
 	overdrawn bool // the replies have used up the budget
@@ -68,11 +79,18 @@ type workerCalls struct {
 type taskFate struct{ sent, denied bool }
 
 func (w *workerCalls) Withdraw(task int32) bool {
+	t, denied := &w.tasks[task], w.fates[task].denied
+	if w.replanner != nil {
+		if !t.Running() && (denied || w.replanner.isStale(task)) {
+			w.replanner.replan(task, denied)
+			return true
+		}
+		return w.exchange.withdraw(task)
+	}
 	if w.moved || w.exchange.withdraw(task) {
 		return true
 	}
-	t := &w.tasks[task]
-	if w.fates[task].denied && !t.Running() {
+	if denied && !t.Running() {
 		w.apart = append(w.apart, t.Nodes)
 		return true
 	}
@@ -126,6 +144,10 @@ func (w *workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.C
 					if err.Code == cluster.Unavailable || err.Code == cluster.Overloaded {
 						w.fates[tasks[k]].denied = w.fates[tasks[k]].denied || denied
 						return scatter.Refuse(err)
+					}
+					if err.Code == cluster.Overtaken && w.replanner != nil {
+						w.replanner.replan(tasks[k], false)
+						return nil
 					}
 					return err
 				}

@@ -12,24 +12,35 @@ import (
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
-// waveSegments bounds the segments that are sampled together. The state of a piece in progress takes one
-// or two KiB, which for 200 series of 400 slices would be more than the budget.
-const waveSegments = 20 << 10
-
-// sample makes the chart of each plan. Guesses may move spare bytes beyond the bill.
-func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuffers, error) {
-	defer wire.Recycle(q.replies) // the plans lie in these
+// sample makes the chart of each plan, in waves of as many series as it has the memory for.
+func (q *query) sample(ctx context.Context, plans []plan, allowed allowance) (*lineBuffers, error) {
+	encoded := q.replies // the plans lie in these
 	q.replies = nil
+	if detachLong(plans) {
+		wire.Recycle(encoded)
+	} else {
+		defer wire.Recycle(encoded)
+	}
 	defer q.gw.cfg.Caches.Runs.Fetch(q.gw.peers.Idlest)
 	out := &lineBuffers{lines: make([]chart.Line, 0, len(plans)+len(q.scope.Exact))}
-	s := sampler{q: q, series: len(plans), spare: int(spare), memory: q.borrow}
+	s := sampler{q: q, series: len(plans), spare: allowed.spare, memory: q.borrow}
 	defer q.gw.cfg.Caches.Runs.Unpin(&s.pins)
 	defer q.matchHeld(plans)()
+	for i := range plans {
+		q.owed += q.needsOf(plans[i].group, plans[i].SeriesPlan).relay
+	}
+	defer func() { q.owed, q.billed = 0, 0 }()
 	for from, to := 0, 0; from < len(plans); from = to {
 		q.nodes.Refresh()
-		for segments := 0; to < len(plans) && segments < waveSegments; to++ {
+		q.leftAtStart = q.traffic.left()
+		var wave needs
+		for ; to < len(plans); to++ {
+			next := q.needsOf(plans[to].group, plans[to].SeriesPlan)
+			if to > from && wave.working+next.working > allowed.wave {
+				break
+			}
+			wave.add(next)
 			s.start(&plans[to])
-			segments += len(plans[to].Segments)
 		}
 		if err := s.finish(ctx, out, plans[from:to]); err != nil {
 			if e := cluster.AsError(err); len(e.Unreachable) > 0 {
@@ -38,6 +49,7 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuf
 			return nil, err
 		}
 		clear(plans[from:to])
+		q.owed -= wave.relay
 	}
 	out.lines = withExact(out.lines, q.scope.Exact)
 	out.bytes += int64(len(out.lines)+1) * wire.SeriesBytes
@@ -45,6 +57,22 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuf
 		out.bytes += int64(cap(b))
 	}
 	return out, nil
+}
+
+// detachLong copies what long plans have in their encoding, which takes as much memory as they do. It reports whether it has.
+func detachLong(plans []plan) bool {
+	const long = 16 << 10 // segments
+	segments := 0
+	for i := range plans {
+		if plans[i].isDrawn() { // its job refers to the encoding too
+			return false
+		}
+		segments += len(plans[i].Segments)
+	}
+	for i := 0; i < len(plans) && segments >= long; i++ {
+		plans[i].Loose = slices.Clone(plans[i].Loose)
+	}
+	return segments >= long
 }
 
 // borrow returns memory that is given back with the workers' replies.
@@ -57,7 +85,7 @@ func (q *query) borrow(size int) []byte {
 type sampler struct {
 	q      *query
 	series int
-	spare  int // bytes
+	spare  int64 // see allowance
 	memory func(size int) []byte
 	pins   cache.Pins
 
@@ -72,7 +100,7 @@ func (s *sampler) start(p *plan) {
 	}
 	q := s.q
 	s.here = s.here[:0]
-	if p.splits == 0 && p.held == nil && !p.hasLevels() {
+	if p.splits == 0 && !p.replanned && p.held == nil && !p.hasLevels() {
 		s.here = q.visit(s.here, &s.pins, p)
 	}
 	q.splitPieces(p, p.splits < mergedSplits, s.here)
@@ -86,8 +114,9 @@ func (s *sampler) start(p *plan) {
 		q.startLeveled(p, s.shapes)
 		return
 	}
-	how := stitch.Strategy{Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), SpareBytes: s.spare / s.series}
-	if p.splits == 1 { // what a replaced job has borrowed stays to the end
+	how := stitch.Strategy{Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), Hulls: q.topo.Has(cluster.Version7)}
+	how.SpareBytes, how.StepBytes = int(s.spareOf(p)), int(p.group.roundBytes(p.SeriesPlan))/max(1, len(s.shapes))
+	if p.splits == 1 && !p.replanned { // what a replaced job has borrowed stays to the end
 		how.Memory = s.memory
 	}
 	if p.group.sketched {
@@ -106,6 +135,16 @@ func (s *sampler) start(p *plan) {
 		p.jobs = append(p.jobs, stitch.NewGaps(&q.spec, s.shapes))
 	}
 	p.active = append(p.lists[1][:0], p.jobs...)
+}
+
+// spareOf returns the Strategy.SpareBytes of a series. Its guesses get at most its share of what the unfinished series could
+// leave of the budget. Besides, they do most of the walks that a relay would.
+func (s *sampler) spareOf(p *plan) int64 {
+	const margin, walkBytes = chart.BudgetBytes / 16, 150
+	q := s.q
+	own, slack := q.needsOf(p.group, p.SeriesPlan), q.traffic.left()-margin-q.owed
+	most := max(0, slack)*own.relay/max(1, q.owed) + walkBytes*int64(len(p.pieces))
+	return min(s.spare/int64(s.series), most-own.guesses)
 }
 
 // finish runs the plans' jobs, then samples whole the series that could not be refreshed, and adds all their lines.

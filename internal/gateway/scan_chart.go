@@ -36,7 +36,7 @@ func (q *query) planDerived(ctx context.Context, bill *wire.Bill) (*derivedChart
 		for _, span := range l.spans {
 			points += span.Most()
 		}
-		d.cost.Bytes += wire.SeriesBytes + d.spec.Bytes(points, len(l.spans)) + d.spec.GapBytes(points, len(l.spans))
+		d.cost.Bytes += wire.SeriesBytes + d.spec.WholeBytes(points, len(l.spans)) + d.spec.GapBytes(points, len(l.spans))
 		shown += min(points, int64(q.spec.Points))
 	}
 	d.cost.Cores = time.Duration(shown)*pointTime + wire.WorkTime(s.work)
@@ -61,6 +61,9 @@ func (d *derivedChart) addLines(ctx context.Context, out *lineBuffers) error {
 	if err == nil && d.q.neighbours {
 		err = d.addNeighbours(ctx, lines)
 	}
+	if err != nil {
+		return err
+	}
 	for i := range lines {
 		if line := &lines[i]; line.RawPoints > 0 || line.Before != nil {
 			out.add(line)
@@ -68,7 +71,7 @@ func (d *derivedChart) addLines(ctx context.Context, out *lineBuffers) error {
 		}
 	}
 	out.lines = withExact(out.lines, nil)
-	return err
+	return nil
 }
 
 // sample returns a chart for each of d.lines.

@@ -81,7 +81,7 @@ func (s *steps) noteFinished(plans []plan, tasks []scatter.Task) {
 		}
 	}
 	for i := range plans {
-		if p := &plans[i]; !waiting[p] && !p.resplit {
+		if p := &plans[i]; !waiting[p] && !p.resplit && !p.stale {
 			var next stitch.Round
 			for _, job := range p.active {
 				job.Ask(&next)

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # What a gateway makes of its plans and their bills.
 mutant plans-dropped gateway/resolve.go '!slices.ContainsFunc(groups, (*groupPlan).dropped)' 'true' ./internal/gateway -run PlanWasDropped
-mutant advice-travel gateway/advice.go 'series*each+travelling' 'series*each+0*travelling' ./internal/gateway -run FitsAfterLateRows
+mutant advice-travel gateway/advice.go '+travelling+' '+0*travelling+' ./internal/gateway -run FitsAfterLateRows
 mutant advice-rows gateway/fold_price.go 'BudgetBytes * 19 / 20' 'BudgetBytes * 24 / 20' ./internal/gateway -run FitsAnAggregate
 mutant advice-grid gateway/advice.go 'q.spec.Step == 0' 'true' ./internal/gateway -run FitsOnTheGrid
 mutant folds-sealed query/worker/fold_home.go 'KeepSealed: h.KeepSealed,' '' ./internal/sim/promises -run BeforeASeal

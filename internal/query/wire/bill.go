@@ -13,23 +13,29 @@ const (
 	MaxSeries   = chart.BudgetBytes / SeriesBytes
 	// StrayPoints unsealed points before a run always travel. They then join its piece, and cost less than one of their own.
 	StrayPoints = 16
+	// RunBytes is what a run costs beyond its segment: its place in the plan, and in the request of each round.
+	RunBytes = 12
 )
 
 // Add adds another bill.
 func (b *Bill) Add(o Bill) {
-	*b = Bill{b.Series + o.Series, b.RawPoints + o.RawPoints, b.Bytes + o.Bytes, b.FixedBytes + o.FixedBytes, b.Windows + o.Windows}
+	*b = Bill{
+		b.Series + o.Series, b.RawPoints + o.RawPoints, b.Bytes + o.Bytes, b.FixedBytes + o.FixedBytes, b.Windows + o.Windows,
+		b.Runs + o.Runs, b.Files + o.Files,
+	}
 }
 
-// Size counts the series' points and slices. A stretch of unsealed points counts as a slice, unless it is a few strays.
-func (p *SeriesPlan) Size() (rawPoints int64, slices int) {
-	rawPoints, slices = p.Drawn.RawPoints, p.Drawn.Slices
-	for i, s := range p.Segments {
+// Size counts the series' points, and the most pieces that it can have. A few strays are no piece.
+func (p *SeriesPlan) Size() (rawPoints int64, pieces int) {
+	rawPoints, pieces = p.Drawn.RawPoints, p.Drawn.Slices
+	for i := range p.Segments {
+		s := &p.Segments[i]
 		rawPoints += s.Count
 		if s.Runs > 0 || s.AtHome || s.Count > StrayPoints || i == len(p.Segments)-1 {
-			slices += max(1, int(s.Runs))
+			pieces++
 		}
 	}
-	return rawPoints, slices
+	return rawPoints, pieces
 }
 
 // unstored counts the points for which no level stands in.
@@ -51,16 +57,29 @@ func (p *SeriesPlan) holesBytes() (bytes int) {
 	return bytes
 }
 
-// BillFor charges a series by its slices, so that a refusal does not depend on which nodes are up.
+// BillFor charges a series by its segments, so that a refusal does not depend on which nodes are up.
 func BillFor(spec *stitch.Spec, p *SeriesPlan) Bill {
-	raw, slices := p.Size()
+	raw, pieces := p.Size()
 	if spec.Method == "" {
 		return Bill{Series: 1, RawPoints: raw}
 	}
-	fixed := int64(SeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)+len(p.Loose)) + p.holesBytes())
-	least := *spec
-	least.Points = 0
-	return Bill{Series: 1, RawPoints: min(raw, p.unstored()+int64(min(spec.Points, math.MaxInt32))), Bytes: fixed + spec.Bytes(raw, slices), FixedBytes: fixed + least.Bytes(raw, slices)}
+	fixed := int64(SeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)+len(p.Loose)) + p.holesBytes() + RunBytes*len(p.Runs))
+	bytes := fixed + spec.Bytes(raw, pieces)
+	return Bill{
+		Series: 1, RawPoints: min(raw, p.unstored()+int64(min(spec.Points, math.MaxInt32))), Runs: int64(len(p.Runs)),
+		Bytes: bytes, FixedBytes: bytes - spec.PointsBytes(raw),
+	}
+}
+
+// FileBytes returns what a chart is charged for each file, which all series of its group share.
+func FileBytes(spec *stitch.Spec) int64 {
+	switch {
+	case spec.Method == "":
+		return 0
+	case spec.IsLongGrid(): // replicas draw most such lines, and then send no files
+		return 36
+	}
+	return 146
 }
 
 // OverBudget refuses a request that needs too much memory.

@@ -162,6 +162,8 @@ type Bill struct {
 	Bytes      int64
 	FixedBytes int64 // the part of Bytes that fewer points would not save
 	Windows    int64 // of an aggregate, at most
+	// Runs and Files count those of a chart. Release 0.6.1 charges for neither, and leaves them zero.
+	Runs, Files int64
 }
 
 type SeriesPlan struct {
@@ -188,8 +190,8 @@ type Drawn struct {
 	Slices    int
 }
 
-// Segment is the shortest kind of span that holds whole runs: overlapping runs with the unsealed points
-// among them, or the unsealed points between two such. Segments are in time order and clipped to the range.
+// Segment is a span that holds whole runs: overlapping runs with the unsealed points among them, or the unsealed
+// points between two such, or several of those: see JoinSegments. Segments are in time order and clipped to the range.
 type Segment struct {
 	First, Last int64
 	Count       int64

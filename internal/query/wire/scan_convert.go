@@ -20,6 +20,9 @@ const (
 // ScanBill charges a series that a scan reads.
 func ScanBill(p *SeriesPlan) Bill {
 	raw, slices := p.Size()
+	for i := range p.Segments {
+		slices += max(0, int(p.Segments[i].Runs)-1)
+	}
 	bytes := scanSeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)) + scanSourceBytes*slices + 4*len(p.Loose) + p.holesBytes()
 	return Bill{Series: 1, RawPoints: raw, Bytes: int64(bytes)}
 }

@@ -316,6 +316,10 @@ func (d *describer) add(view *home.View) {
 	}
 	p := wire.SeriesPlan{ID: view.ID, Series: view.Series, Segments: d.segments[firstSegment:], Runs: d.runs[firstRun:], Loose: loose, Holes: view.Hidden}
 	p.UnchangedBefore, p.Integer = view.UnchangedBefore, view.Type == series.Integer
+	if d.spec.Method != "" && d.stored.sides == nil {
+		p.JoinSegments(d.plan.Files)
+		d.segments = d.segments[:firstSegment+len(p.Segments)]
+	}
 	b := wire.BillFor(d.spec, &p)
 	if d.req.Scan != nil {
 		b = wire.ScanBill(&p)
@@ -349,6 +353,9 @@ func (d *describer) file(ref *cluster.FileRef) uint32 {
 	if !ok {
 		i = uint32(len(d.plan.Files))
 		d.files[ref.ID], d.plan.Files = i, append(d.plan.Files, *ref)
+		bytes := wire.FileBytes(d.spec)
+		d.plan.Bill.Add(wire.Bill{Files: 1, Bytes: bytes, FixedBytes: bytes})
+		d.bytes += bytes
 	}
 	return i
 }

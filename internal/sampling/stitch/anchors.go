@@ -51,6 +51,7 @@ type walked struct {
 	shares                   []byte  // of the sums of its first two buckets, from the survey
 	sums                     []byte  // that its walks look ahead to
 	sketch                   *sketch // from the survey too, until joinSketches
+	hulls                    *hulls  // from the survey too; if not nil, the piece is asked nothing more
 	walks                    []walk  // those without picks have been asked for
 	picks, more              columns // the true picks, in two parts, once it is settled
 }
@@ -72,7 +73,12 @@ func (c *Chart) askWalks(r *Round) {
 		}
 		for _, e := range entries {
 			w := p.find(e)
-			if w == nil && (e.sure || guessing) && (!e.partial || p.touched == 1) {
+			missing := w == nil && (!e.partial || p.touched == 1)
+			if missing && p.hulls != nil && !p.doubt {
+				w = c.walkHulls(p.walked, e)
+				starts = len(p.walks)
+			}
+			if missing && p.hulls == nil && (e.sure || guessing) {
 				ask(e)
 			}
 			exit, ok := p.exit(e, w)
@@ -86,7 +92,11 @@ func (c *Chart) askWalks(r *Round) {
 			}
 		}
 		if lost && guessing && p.touched > 1 {
-			if len(p.walks) == 0 {
+			if len(p.walks) == 0 && p.hulls != nil && !p.doubt {
+				c.walkHulls(p.walked, entry{kind: startHigh})
+				starts = len(p.walks)
+			}
+			if len(p.walks) == 0 && p.hulls == nil {
 				ask(entry{kind: startHigh})
 				if c.way != OneGuess {
 					ask(entry{kind: startLow})
@@ -97,11 +107,11 @@ func (c *Chart) askWalks(r *Round) {
 			}
 		}
 		// On a zig-zag the first guesses may all agree with each other, and all be wrong.
-		if c.zigzag && guessing && i >= c.settled && question == nil && len(p.known(starts)) == 1 && !p.guessedLow() {
+		if c.zigzag && guessing && i >= c.settled && question == nil && p.hulls == nil && len(p.known(starts)) == 1 && !p.guessedLow() {
 			ask(entry{kind: startLow})
 		}
 		if question != nil {
-			c.spare -= len(question) + stepBytes
+			c.spare -= len(question) + c.step
 			promised += (len(p.walks) - starts) * PointBytes * (2 + c.spec.Points/len(c.pieces))
 			guessing = guessing && c.spare > promised
 			if starts == 0 {

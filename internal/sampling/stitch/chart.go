@@ -40,7 +40,9 @@ type Chart struct {
 	way     Way
 	zigzag  bool  // so one guess is not enough
 	inFull  bool  // shortened sums left a pick in doubt, so some were fetched in full
-	margins int   // see Strategy
+	hulls   bool  // see Strategy
+	margins int   // likewise
+	step    int   // the bytes that each takes beyond its question and its answer
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
@@ -63,6 +65,7 @@ func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
 
 func (c *Chart) init(spec *Spec, pieces []Piece, how Strategy, as shape) {
 	*c = Chart{spec: spec, pieces: slices.Grow(c.pieces[:0], len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes, margins: how.Margins}
+	c.step, c.hulls = stepBytes+how.StepBytes, how.Hulls && how.Margins == 0
 	c.arena = pickArena{memory: how.Memory, points: spec.Points + sparePicks*len(pieces)}
 	for i, p := range pieces {
 		if p.Count > 0 {
@@ -116,7 +119,6 @@ func (c *Chart) Ask(r *Round) {
 			c.askSurveys(r)
 		default:
 			c.entry = entry{kind: startFirst, sure: true}
-			c.spare += guessBytes(c.spec.Points, len(c.pieces))
 			c.lookAhead()
 			c.joinSketches()
 			c.askWalks(r)
@@ -162,8 +164,13 @@ func (c *Chart) Accept(number int, answer []byte) error {
 		p.Count, p.touched, p.firstKey, p.lastKey = r.int64(), r.int(), r.int64(), r.int64()
 		p.shares, p.Excess = r.Rest, 0
 		r.sum(&sum)
-		r.sum(&sum)
-		if len(r.Rest) > 0 {
+		second := r.sum(&sum)
+		switch {
+		case len(r.Rest) == 0:
+		case c.hulls:
+			c.spare -= len(r.Rest)
+			p.hulls = r.hulls(p.walked, second)
+		default:
 			p.sketch = r.sketch(p.touched)
 		}
 	default:
@@ -229,10 +236,9 @@ func (c *Chart) askCounts(r *Round) {
 }
 
 func (c *Chart) askSurveys(r *Round) {
-	c.phase = surveying
+	c.phase, c.spare = surveying, c.spare+guessBytes(c.spec.Points, len(c.pieces))
 	all := make([]walked, len(c.pieces))
 	offset, total := int64(0), c.RawPoints()
-	sketches := c.margins > 0
 	for i := range c.pieces {
 		p := &c.pieces[i]
 		p.walked = &all[i]
@@ -240,17 +246,26 @@ func (c *Chart) askSurveys(r *Round) {
 		if c.spec.Method == chart.LTTB {
 			p.place.offset, p.place.total = offset, total
 			offset += p.Count
-			if i == 0 && !sketches { // nobody needs its sums, and the counts tell the rest
-				p.touched = 1
-				if p.Count > 1 {
-					p.touched, p.lastKey = 3, 1+countGrid(total, c.spec.Points).cell(p.Count-1)
-				}
-				continue
-			}
 		}
-		if sketches {
+	}
+	share := 0.0
+	if c.hulls {
+		share = c.hullShare()
+	}
+	for i := range c.pieces {
+		p := &c.pieces[i]
+		switch {
+		case c.margins > 0:
 			r.add(i, c.Work(i)+rawWork(int64(c.margins)), c.points(i)+c.margins/4, appendInts(p.place.append(r.begin(opSketch)), c.margins))
-		} else {
+		case share > 0 && c.likelyHullBytes(i) > 0:
+			likely := c.likelyHullBytes(i)
+			r.add(i, 40+2*rawWork(p.Count-p.Excess), likely/PointBytes, appendInts(p.place.append(r.begin(opHulls)), int(share*float64(likely))))
+		case i == 0 && c.spec.Method == chart.LTTB: // nobody needs its sums, and the counts tell the rest
+			p.touched = 1
+			if p.Count > 1 {
+				p.touched, p.lastKey = 3, 1+countGrid(total, c.spec.Points).cell(p.Count-1)
+			}
+		default:
 			r.add(i, 40, 0, appendFlag(p.place.append(r.begin(opSurvey)), false))
 		}
 	}

@@ -5,41 +5,99 @@ import (
 	"github.com/shardline/shardline/internal/sampling/levels"
 )
 
-// stepBytes is about what it takes to name a step's piece, and to frame its answer.
-const stepBytes = 20
+// The methods here are about the chart of one series, which has at most rawPoints in so many pieces.
 
-// guessBytes is how much a series may send and receive in its walks before it stops guessing.
-func guessBytes(points, pieces int) int { return 5*PointBytes*points/2 + 400*pieces }
+// What a piece takes between nodes, without its picks.
+const (
+	stepBytes   = 20 // to name it, and to frame its answer
+	gatherBytes = 80
+	surveyBytes = 115
+	walkBytes   = 165
+)
 
-// Bytes returns the memory that a series' chart holds, or the bytes that it moves, whichever is more.
-// The series has at most rawPoints, in the given number of slices.
-func (s *Spec) Bytes(rawPoints int64, slices int) int64 {
+// planBytes is what a piece takes in a decoded plan.
+const planBytes = 64
+
+// shown returns the most points that the chart has.
+func (s *Spec) shown(rawPoints int64) int64 {
 	points := min(rawPoints, int64(s.Points))
-	switch {
-	case s.Method == chart.M4:
-		// A point is held twice: as it arrived, and in the answer.
-		return 2*PointBytes*min(rawPoints, 4*points) + s.sliceBytes(slices, 320, planBytes)
-	case slices == 1 || rawPoints == points:
-		return 2*PointBytes*points + s.sliceBytes(slices, 320, planBytes)
+	if s.Method == chart.M4 {
+		return min(rawPoints, 4*points)
 	}
-	return 4*PointBytes*points + s.sliceBytes(slices, 560, planBytes)
+	return points
 }
 
-// planBytes is what a slice takes in a plan, encoded and decoded.
-const planBytes = 112
+// isStitched reports whether a piece's picks may depend on other pieces.
+func (s *Spec) isStitched(rawPoints int64, pieces int) bool {
+	return s.Method != chart.M4 && pieces > 1 && rawPoints > int64(s.Points)
+}
 
-// sliceBytes charges a series for its slices. A long chart on the grid has none of them sampled by itself, so there all
-// but the first few are cheap.
-func (s *Spec) sliceBytes(slices int, dear, cheap int64) int64 {
-	const few = 32
-	if slices > few && s.Step >= uint64(levels.LeastJoinedStep) {
-		return dear*few + cheap*int64(slices-few)
+// Bytes returns what a series is billed. That covers RelayBytes, and HeldBytes with room for some WorkingBytes.
+func (s *Spec) Bytes(rawPoints int64, pieces int) int64 {
+	each := int64(2 * gatherBytes)
+	if s.Method != chart.M4 { // even if it shows every point, as fewer points must not cost more
+		each = surveyBytes + walkBytes + 40
 	}
-	return dear * int64(slices)
+	return s.PointsBytes(rawPoints) + s.pieceBytes(pieces, each, planBytes)
+}
+
+// PointsBytes returns the part of Bytes that goes by the chart's points. Each is held as it arrived, and in the answer.
+func (s *Spec) PointsBytes(rawPoints int64) int64 { return 2 * PointBytes * s.shown(rawPoints) }
+
+// WholeBytes is Bytes with room for guesses, for a series whose chart is not told to do with less.
+func (s *Spec) WholeBytes(rawPoints int64, pieces int) int64 {
+	if !s.isStitched(rawPoints, pieces) {
+		return s.Bytes(rawPoints, pieces)
+	}
+	return s.Bytes(rawPoints, pieces) + s.PointsBytes(rawPoints) + s.pieceBytes(pieces, 240, 48)
+}
+
+// RelayBytes returns the most that the chart moves if it makes no guesses.
+func (s *Spec) RelayBytes(rawPoints int64, pieces int) int64 {
+	each := int64(gatherBytes)
+	if s.isStitched(rawPoints, pieces) {
+		each = surveyBytes + walkBytes
+	}
+	return PointBytes*s.shown(rawPoints) + s.pieceBytes(pieces, each, 0)
+}
+
+// GuessBytes returns how much its walks may send and receive before it stops guessing, unless a Strategy changes that.
+func (s *Spec) GuessBytes(rawPoints int64, pieces int) int64 {
+	if !s.isStitched(rawPoints, pieces) {
+		return 0
+	}
+	return int64(guessBytes(s.Points, pieces))
+}
+
+func guessBytes(points, pieces int) int { return 5*PointBytes*points/2 + 400*pieces }
+
+// HeldBytes returns the memory of its plan and its line.
+func (s *Spec) HeldBytes(rawPoints int64, pieces int) int64 {
+	return PointBytes*s.shown(rawPoints) + planBytes*int64(pieces)
+}
+
+// WorkingBytes returns what it holds besides, while it is being sampled.
+func (s *Spec) WorkingBytes(rawPoints int64, pieces int) int64 {
+	if s.isStitched(rawPoints, pieces) { // the picks as they arrived, and those of two walks
+		return 3*PointBytes*s.shown(rawPoints) + s.pieceBytes(pieces, 2200, 500)
+	}
+	return PointBytes*s.shown(rawPoints) + s.pieceBytes(pieces, 850, 500)
+}
+
+// IsLongGrid reports whether the chart is on a grid whose steps are so long that few pieces are sampled by themselves.
+func (s *Spec) IsLongGrid() bool { return s.Step >= uint64(levels.LeastJoinedStep) }
+
+// pieceBytes charges a series for its pieces. On a long grid all but the first few are cheap.
+func (s *Spec) pieceBytes(pieces int, dear, cheap int64) int64 {
+	const few = 32
+	if pieces > few && s.IsLongGrid() {
+		return dear*few + cheap*int64(pieces-few)
+	}
+	return dear * int64(pieces)
 }
 
 // GapBytes is like Bytes, for the series' gaps.
-func (s *Spec) GapBytes(rawPoints int64, slices int) int64 {
+func (s *Spec) GapBytes(rawPoints int64, pieces int) int64 {
 	if s.GapNanos <= 0 {
 		return 0
 	}
@@ -48,7 +106,7 @@ func (s *Spec) GapBytes(rawPoints int64, slices int) int64 {
 	if s.GapsInPicks() { // they do not travel
 		return bytes
 	}
-	return 2*bytes + s.sliceBytes(slices, 128, 0)
+	return 2*bytes + s.pieceBytes(pieces, 128, 0)
 }
 
 // BytesPerPoint returns the most that one more of s.Points adds to Bytes.
@@ -56,5 +114,5 @@ func (s *Spec) BytesPerPoint() int64 {
 	if s.Method == chart.M4 {
 		return 8 * PointBytes
 	}
-	return 4 * PointBytes
+	return 2 * PointBytes
 }

@@ -76,7 +76,7 @@ func TestPicksInDoubtAreNeverKept(t *testing.T) {
 		}
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[seed%2], End: int64(n), Points: 3 + n/(4+rng.IntN(20))}
 		shards, pieces := clipShards(all, spec)
-		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(TwoGuesses) + 1)), SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces), Margins: rng.IntN(2) * 300})
+		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(TwoGuesses) + 1)), SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces), Margins: rng.IntN(2) * 300, Hulls: seed%4 > 1})
 		drive(t, &w, job, spec, shards)
 		gotT, gotV := job.Result(nil, nil)
 		if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {

@@ -204,7 +204,7 @@ func (c *Leveled) askStored(r *Round) {
 		return
 	}
 	// The pages may move what the picks of the pieces would have.
-	cells, limit := float64(uint64(c.spec.End-c.spec.Start))/float64(c.level.Step()), c.spec.Bytes(raw, runs+1)
+	cells, limit := float64(uint64(c.spec.End-c.spec.Start))/float64(c.level.Step()), c.spec.WholeBytes(raw, runs+1)
 	cells = min(cells, float64(raw/16))
 	work, points := int(cells/16), int(cells/2)
 	if c.spec.Method == chart.M4 {

@@ -205,7 +205,7 @@ func checkSifted(t *testing.T, name string, w *Worker, rng *rand.Rand, times []i
 		wantT, wantV := reference.Chart(spec.Method, times, values, spec.Start, spec.End, spec.Points)
 		way := Way(rng.IntN(int(TwoGuesses) + 1))
 		for _, margins := range []int{0, int(spec.MarginPoints(int64(n)))} {
-			job := NewChart(spec, pieces, Strategy{Way: way, SpareBytes: 1 << 16, Margins: margins})
+			job := NewChart(spec, pieces, Strategy{Way: way, SpareBytes: 1 << 16, Margins: margins, Hulls: way == OneGuess})
 			drive(t, w, job, spec, shards)
 			if gotT, gotV := job.Result(nil, nil); !awkward.Same(gotT, gotV, wantT, wantV) {
 				t.Fatalf("%s, %+v, margins of %d:\n got %v\nwant %v", name, spec, margins, gotT, wantT)

@@ -108,6 +108,7 @@ const (
 	opFront              // sample the start of the series, for a refresh
 	_                    // no longer asked
 	opSketch             // survey, and walk as far as that needs no other piece
+	opHulls              // survey, and send each bucket's hull
 )
 
 // begin returns the start of a question, to be extended and passed to add.

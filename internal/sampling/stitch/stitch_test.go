@@ -164,7 +164,7 @@ func TestAnyCutEqualsReference(t *testing.T) {
 		raw, _ := reference.Clip(times, values, spec.Start, spec.End)
 
 		for way := range TwoGuesses + 1 {
-			job := NewChart(spec, pieces, Strategy{Way: way, SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces), Margins: rng.IntN(2) << rng.IntN(11)})
+			job := NewChart(spec, pieces, Strategy{Way: way, SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces), Margins: rng.IntN(2) << rng.IntN(11), Hulls: seed%4 > 0})
 			cost := drive(t, &w, job, spec, shards)
 			gotT, gotV := job.Result(nil, nil)
 			if !awkward.Same(gotT, gotV, wantT, wantV) || job.RawPoints() != int64(len(raw)) || len(pieces) > 1 && job.Len() < len(wantT) {
@@ -219,7 +219,7 @@ func TestShortenedSumsAreProvedOrFetchedInFull(t *testing.T) {
 		}
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[seed%2], End: int64(n), Points: 4 + rng.IntN(20)}
 		shards, pieces := clipShards(all, spec)
-		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(TwoGuesses) + 1))})
+		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(TwoGuesses) + 1)), Hulls: seed%4 > 1})
 		drive(t, &w, job, spec, shards)
 		gotT, gotV := job.Result(nil, nil)
 		if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
@@ -268,7 +268,7 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, badRound uint8, inAnswer bool, at uint8, change byte) {
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[badRound/4%2], End: 90, Points: 20}
 		shards, pieces := clipShards(shards, spec)
-		job := NewChart(spec, pieces, Strategy{Way: TwoGuesses})
+		job := NewChart(spec, pieces, Strategy{Way: TwoGuesses, Hulls: badRound/8%2 == 1})
 		var w Worker
 		for round := range uint8(20) {
 			var r Round

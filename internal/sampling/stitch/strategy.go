@@ -15,7 +15,10 @@ const (
 // Strategy is a Way and its means.
 type Strategy struct {
 	Way        Way
-	SpareBytes int // what guesses may move, beyond what Spec.Bytes counts
+	SpareBytes int // what guesses may move, beyond Spec.GuessBytes; it may be negative
+	StepBytes  int // what it takes to name a piece's runs, in each step
+	// Hulls lets pieces of few buckets send their hulls, unless they send sketches.
+	Hulls bool
 	// Margins is how many raw points each piece may send with a sketch, which takes one round for three.
 	Margins int
 	// Memory, if set, returns bytes that last until the Result has been taken, and hold the picks of several pieces.

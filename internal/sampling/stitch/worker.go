@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/sampling/sample"
@@ -22,6 +23,7 @@ type Worker struct {
 	marks   []int64
 	fetched columns // see sampleFetched
 	walk    walkScratch
+	huller  slice.Huller
 	stored  storedScratch
 	leveled Leveled // see Draw
 	window  chart.Window
@@ -47,6 +49,8 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 		dst, err = w.survey(dst, r.place(), r.flag())
 	case opSketch:
 		dst, err = w.sketch(dst, r.place(), r.int())
+	case opHulls:
+		dst, err = w.hulls(dst, r.place(), r.int())
 	case opWalk:
 		dst, err = w.walkFromStarts(dst, r)
 	case opGaps:
@@ -61,7 +65,7 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 
 // OnlyCounts reports whether a question asks for a count that no reading of the points is likely to follow.
 func (s *Spec) OnlyCounts(question []byte) bool {
-	return len(question) > 0 && question[0] == opCount && s.Step >= uint64(levels.LeastJoinedStep)
+	return len(question) > 0 && question[0] == opCount && s.IsLongGrid()
 }
 
 // ScratchBytes returns about how much memory the Worker keeps between answers.

@@ -13,7 +13,7 @@ import (
 // Points that overlap must be read on one node. As a rule they lie apart only until a seal or a move of slices has ended, so a
 // query that has no room to copy them waits for that. It is refused at once only where no wait would help.
 
-// firstPause doubles with each start.
+// firstPause doubles with each wait.
 const firstPause = 200 * time.Millisecond
 
 // mayWait returns how much longer the query may wait in place of copies.
@@ -24,12 +24,17 @@ func (q *query) mayWait() time.Duration {
 	return max(0, q.began+q.timeout()/2-q.gw.rt.Now())
 }
 
-// keptFromCopies returns the part of the budget that copies leave: for the replies, and while the query may wait, for its new starts.
+// keptFromCopies returns the part of the budget that copies leave. While the query may wait in place of them, that is what
+// its own messages still need.
 func (q *query) keptFromCopies() int64 {
-	if q.mayWait() == 0 {
-		return min(max(q.cost.Bytes, chart.BudgetBytes/32), chart.BudgetBytes/16)
+	least := min(max(q.cost.Bytes, chart.BudgetBytes/32), chart.BudgetBytes/16)
+	switch {
+	case q.mayWait() == 0:
+		return least
+	case q.owed > 0:
+		return max(least, q.owed)
 	}
-	return min(max(q.cost.Bytes, chart.BudgetBytes/8), chart.BudgetBytes*3/4)
+	return max(least, min(q.cost.Bytes, chart.BudgetBytes/4))
 }
 
 // patienceWithCopies keeps calls that have drawn much from being repeated, which would spend the budget twice.
@@ -41,21 +46,44 @@ func (q *query) patienceWithCopies() time.Duration {
 	return 0
 }
 
-// awaitPoints is for a round that was denied the copies of some tasks, which were for the given nodes. It returns an error that
-// starts the query again, or ends it.
-func (q *query) awaitPoints(ctx context.Context, sites [][]cluster.NodeID) error {
+// awaitPoints is for a query that was denied some copies. It has some groups seal their late points, and returns once a
+// new plan is worth trying.
+func (q *query) awaitPoints(ctx context.Context, late []cluster.GroupID) error {
 	switch {
 	case q.mustFetch():
 		return errMovesTooMuch
 	case q.mayWait() == 0:
 		return unavailable(errNoCredit.Message+"; try again once the slices have been moved or sealed", q.wholeScope())
 	}
-	q.sealNow(ctx, q.groupsOn(sites))
-	if sched.Sleep(ctx, q.gw.rt, min(firstPause<<min(q.restarts, 8), q.mayWait())) != nil {
+	pause := firstPause << min(q.waits, 8)
+	q.waits++
+	if q.sealNow(ctx, late) && q.waits == 1 {
+		return nil
+	}
+	if sched.Sleep(ctx, q.gw.rt, min(pause, q.mayWait())) != nil {
 		return unavailable(errNoCredit.Message, q.wholeScope())
 	}
-	return cluster.Errorf(cluster.Overtaken, "the query has waited for its points to come together")
+	return nil
 }
+
+// sealNow has some groups seal the points of the query's snapshot. It waits for a while, and reports whether they have.
+func (q *query) sealNow(ctx context.Context, late []cluster.GroupID) bool {
+	if len(late) == 0 || q.topo.Standby != nil {
+		return false
+	}
+	patience, cancel := q.gw.rt.WithTimeout(ctx, q.timeout()/3)
+	defer cancel()
+	gw, done, sealed := q.gw, make(chan struct{}), q.cut
+	gw.rt.Go(func() { // a seal that was given up would be work in vain
+		defer close(done)
+		ctx, cancel := gw.rt.WithTimeout(context.WithoutCancel(ctx), chart.MaxTimeout)
+		defer cancel()
+		_ = sched.Each(gw.rt, len(late), len(late), func(i int) error { return gw.cfg.Home.SealGroup(ctx, late[i], sealed[late[i]]) })
+	})
+	return gw.rt.Wait(patience, done, sched.Forever) == nil
+}
+
+var errWaited = cluster.Errorf(cluster.Overtaken, "the query has waited for its points to come together")
 
 var errMovesTooMuch = wire.OverBudget(chart.BudgetBytes+1,
 	"the request needs to move more than the %d MiB that it may between nodes; fewer series or a shorter range would fit", chart.BudgetBytes>>20)
