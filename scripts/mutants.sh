@@ -357,8 +357,8 @@ choose() {
     erased-bulk) set -- storage/state/bulk.go 's.LastErasure > b.Checked' 'false' ;;
     merge-as-of) set -- storage/state/tombstone.go 'if f.Added == f.From {' 'if true {' ;;
     merge-cut)
-      tests=(./internal/storage/home)
-      set -- storage/upkeep/pieces.go '}); across >= 0 {' '}); across < -1 {'
+      tests=(./internal/storage/upkeep)
+      set -- storage/upkeep/merges.go 'b.isCrossedBy); at >= 0' 'b.isCrossedBy); at < -1'
       ;;
     lasting-disks)
       tests=(./internal/storage/home)

@@ -104,10 +104,11 @@ type Merge struct {
 	Sift      bool          // whether their long runs get tiers
 	Long      bool          // it is in no hurry, and leaves room at its holder for those that are
 	Cores     int           // that may build tiers at once, if more than one
-	Cut       uint32        // if not zero, the series from here on get files of their own
+	Cut       uint32        // one of Cuts, for release 0.6.1, which knows no others
 	Gainless  bool          // no purge waits for it, so it leaves space on the disks for writes
 	Span      uint8         // of the new files, as in cluster.FileRef; it needs Version7
 	FirstSeq  uint32        // of the new files, if the job has made some already; it needs Version7
+	Cuts      []uint32      // ascending; the series from each on get files of their own
 }
 
 // Into returns the span of the new files.

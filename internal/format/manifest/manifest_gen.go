@@ -223,8 +223,8 @@ func (z Hit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendInt64(o, z.Window)
@@ -258,6 +258,10 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Gainless)
 	o = msgp.AppendUint8(o, z.Span)
 	o = msgp.AppendUint32(o, z.FirstSeq)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cuts)))
+	for za0004 := range z.Cuts {
+		o = msgp.AppendUint32(o, z.Cuts[za0004])
+	}
 	return
 }
 
@@ -445,6 +449,27 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cuts")
+			return
+		}
+		if cap(z.Cuts) >= int(zb0007) {
+			z.Cuts = (z.Cuts)[:zb0007]
+		} else {
+			z.Cuts = make([]uint32, zb0007)
+		}
+		for za0004 := range z.Cuts {
+			z.Cuts[za0004], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cuts", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -467,7 +492,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0003 := range z.Series {
 		s += z.Series[za0003].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint32Size
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Cuts) * (msgp.Uint32Size))
 	return
 }
 

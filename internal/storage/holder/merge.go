@@ -91,7 +91,7 @@ func (m *merger) run(ctx context.Context) error {
 	copied := m.filesToCopyFrom()
 	for i := range m.Series {
 		series := &m.Series[i]
-		if i > 0 && m.Series[i-1].Series < m.Cut && m.Cut <= series.Series {
+		if i > 0 && m.cutsBetween(m.Series[i-1].Series, series.Series) {
 			if err := m.out.endFiles(ctx); err != nil {
 				return err
 			}
@@ -118,6 +118,12 @@ func (m *merger) run(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// cutsBetween reports whether two series must lie in different files.
+func (m *merger) cutsBetween(before, after uint32) bool {
+	next, _ := slices.BinarySearch(m.Cuts, before+1)
+	return next < len(m.Cuts) && m.Cuts[next] <= after || before < m.Cut && m.Cut <= after
 }
 
 // filesToCopyFrom marks the inputs that are worth a check of all their bytes, as most of their runs stay as they are.

@@ -25,9 +25,9 @@ const (
 )
 
 // merge is the group's upkeep.Merger.
-func (r *replica) merge(ctx context.Context, merges []*manifest.Merge, points int64, pieceOf []uint64) error {
+func (r *replica) merge(ctx context.Context, merges []*manifest.Merge, points int64) error {
 	result, err := r.runJob(ctx, "compact", new(state.Begin), func(job uint64, _ []uint32) (state.Entry, error) {
-		return r.buildMerges(ctx, merges, points, &state.Compact{Job: job, PieceOf: pieceOf})
+		return r.buildMerges(ctx, merges, points, &state.Compact{Job: job})
 	})
 	if err != nil || result.Stale {
 		return cmp.Or(err, upkeep.ErrStale)

@@ -39,7 +39,7 @@ type crew struct {
 	rigs    []rig
 	runners []*sim.Machine // of the merges so far
 	last    manifest.Merge
-	points  int // that went into merges, and not only into splits
+	points  int // that went into merges, and were not only cut
 }
 
 type slowMerges struct {
@@ -53,7 +53,7 @@ func (s slowMerges) Call(ctx context.Context, to cluster.NodeID, method string, 
 	if method == "holder.Merge" && err == nil {
 		s.crew.runners = append(s.crew.runners, s.machine)
 		_, err = s.crew.last.UnmarshalMsg(request)
-		if s.crew.last.Cut == 0 {
+		if s.crew.last.Sift {
 			s.crew.points += len(s.crew.last.Series) * layers * pointsPerRun
 		}
 		err = cmp.Or(err, sched.Sleep(ctx, s.machine.Process, mergeTime))

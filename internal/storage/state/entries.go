@@ -116,7 +116,7 @@ type Compact struct {
 	Job    uint64
 	Inputs []cluster.FileID
 	Files  []manifest.Built
-	// PieceOf, if the files are a piece of a longer merge, names its layers. The files keep it, and only leaders read it.
+	// PieceOf is written and read only by leaders of release 0.6.1 and before. The files keep it.
 	PieceOf []uint64
 }
 

@@ -67,7 +67,6 @@ type LiveFile struct {
 	Ahead                   bool  // that time had not yet come when the last job began
 	Series                  int64 // that have a run in it
 	FirstSeries, LastSeries uint32
-	PieceOf                 []uint64 // see Compact
 
 	file *file
 	runs *runTable // see OpenFiles
@@ -80,7 +79,7 @@ func (s *State) LiveFiles(span cluster.Span) (live []*LiveFile, _ error) {
 	add := func(f *file, waste Waste) {
 		live = append(live, &LiveFile{
 			FileInfo: f.info(), Waste: waste, First: f.first, Ahead: s.isAhead(f.first),
-			Series: int64(f.series), FirstSeries: f.firstSeries, LastSeries: f.lastSeries, PieceOf: f.PieceOf, file: f,
+			Series: int64(f.series), FirstSeries: f.firstSeries, LastSeries: f.lastSeries, file: f,
 		})
 	}
 	rd := s.newReading(s.Applied, new(Selection))

@@ -7,9 +7,6 @@ import (
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// MaxRuns is how many runs a series may have in a window that is still being written.
-const MaxRuns = 8
-
 const maxSmallLayers = 256
 
 type file = state.LiveFile
@@ -22,6 +19,7 @@ type layer struct {
 	added  uint64
 	files  []*file // by series
 	points int64
+	last   int64 // the time of its latest point
 }
 
 // layersOf returns layers in the order of their names. Files of different jobs that share series get different layers.
@@ -31,10 +29,11 @@ func layersOf(files []*file) (layers []*layer) {
 		return cmp.Or(cmp.Compare(a.Added, b.Added), cmp.Compare(a.FirstSeries, b.FirstSeries))
 	}) {
 		if len(layers) == 0 || !layers[len(layers)-1].goesOnIn(f, reach) {
-			layers, reach = append(layers, &layer{added: f.Added}), 0
+			layers, reach = append(layers, &layer{added: f.Added, last: f.Last}), 0
 		}
 		l := layers[len(layers)-1]
 		l.files, l.points, reach = append(l.files, f), l.points+f.Points, max(reach, f.LastSeries)
+		l.last = max(l.last, f.Last)
 	}
 	return layers
 }
@@ -48,6 +47,22 @@ func filesOf(layers []*layer) (files []*file) {
 		files = append(files, l.files...)
 	}
 	return files
+}
+
+func newestOf(layers []*layer) (added uint64) {
+	for _, l := range layers {
+		added = max(added, l.added)
+	}
+	return added
+}
+
+// seriesOf returns the lowest and the highest.
+func seriesOf(files []*file) (first, last uint32) {
+	first = files[0].FirstSeries
+	for _, f := range files {
+		first, last = min(first, f.FirstSeries), max(last, f.LastSeries)
+	}
+	return first, last
 }
 
 func pointsOf(files []*file) (points int64) {
@@ -114,52 +129,16 @@ func smallLayers(layers []*layer, filePoints int64) (small []*layer) {
 	return small
 }
 
-// chooseLayers picks neighbours to merge, if there are more than MaxRuns. In a quiet window it first looks for the
-// longest stretch that is a quarter more than its largest layer. Only a pair that must be merged has over most points.
-func chooseLayers(stack []*layer, quiet bool, most int64) (best []*layer) {
-	for i := 0; quiet && i < len(stack); i++ {
+// longestStretch returns the most neighbours that together have at least gain times the points of their largest.
+func longestStretch(layers []*layer, gain float64) (best []*layer) {
+	for from := 0; from < len(layers)-len(best); from++ {
 		var sum, largest int64
-		for j := i; j < len(stack); j++ {
-			sum, largest = sum+stack[j].points, max(largest, stack[j].points)
-			if 4*sum >= 5*largest && sum <= most && j+1-i > len(best) {
-				best = stack[i : j+1]
+		for i, l := range layers[from:] {
+			sum, largest = sum+l.points, max(largest, l.points)
+			if i > 0 && i >= len(best) && float64(sum) >= gain*float64(largest) {
+				best = layers[from : from+i+1]
 			}
 		}
 	}
-	if best == nil && len(stack) > MaxRuns {
-		return snowball(stack, most)
-	}
 	return best
-}
-
-// snowball begins with the smallest pair of neighbours, and takes in each next one that is at most a quarter larger
-// than all that it has. That comes within a quarter of the fewest rewrites that MaxRuns allows.
-func snowball(stack []*layer, most int64) []*layer {
-	from, sum := lightest(stack, 2)
-	takes := func(l *layer) bool { return 4*l.points <= 5*sum && sum+l.points <= most }
-	for to := from + 2; ; {
-		switch {
-		case from > 0 && takes(stack[from-1]):
-			from, sum = from-1, sum+stack[from-1].points
-		case to < len(stack) && takes(stack[to]):
-			to, sum = to+1, sum+stack[to].points
-		default:
-			return stack[from:to]
-		}
-	}
-}
-
-// lightest finds the first so many neighbours that have fewest points.
-func lightest(stack []*layer, count int) (from int, least int64) {
-	var sum int64
-	for i, l := range stack {
-		sum += l.points
-		if i >= count {
-			sum -= stack[i-count].points
-		}
-		if i == count-1 || i >= count && sum < least {
-			from, least = i+1-count, sum
-		}
-	}
-	return from, least
 }

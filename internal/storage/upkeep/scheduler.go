@@ -22,8 +22,8 @@ const noWindow = math.MaxInt64
 // ErrStale is the end of a merge whose inputs or job have gone meanwhile.
 var ErrStale = errors.New("the merge is stale")
 
-// Merger does some merges of so many points as one job, which replaces all their inputs. pieceOf goes into its state.Compact.
-type Merger func(ctx context.Context, merges []*manifest.Merge, points int64, pieceOf []uint64) error
+// Merger does some merges of so many points as one job, which replaces all their inputs.
+type Merger func(ctx context.Context, merges []*manifest.Merge, points int64) error
 
 // Scheduler keeps one group's files in shape while this node leads it. Due and Dispatch are called one at a time.
 type Scheduler struct {
@@ -191,13 +191,14 @@ func (s *Scheduler) run(ctx context.Context, t *task, unhurried bool) error {
 		return err
 	}
 	m.Sift, m.Long, m.Gainless = t.tiers, unhurried, !t.frees
-	if t.kind == split {
-		m.Cut = t.cut
+	m.Cuts = t.allCuts(int64(s.FilePoints))
+	if len(t.cuts) > 0 {
+		m.Cut = t.cuts[0]
 	}
 	if unhurried && s.idle() && !s.loading() {
 		m.Cores = s.Cores / 2 // the others are for live writes
 	}
-	return s.merge(ctx, []*manifest.Merge{m}, pointsOf(t.files), t.names)
+	return s.merge(ctx, []*manifest.Merge{m}, pointsOf(t.files))
 }
 
 // collect frees a lane whose task has ended.
@@ -219,7 +220,6 @@ func (s *Scheduler) collect(l *lane) {
 	if s.rationed(t) {
 		s.purges.note(s.state, pointsOf(t.files), int64(s.FilePoints))
 	}
-	w.done(t)
 	l.backoff = 0
 }
 

@@ -20,10 +20,8 @@ type window struct {
 	stale   bool          // it must be planned again
 	planAt  time.Duration // but not before this, as its runs could not be fetched
 	lacking bool          // it has files that are not yet due to be finished
-	waiting []*task       // at most a step of long, and one other
+	waiting []*task       // at most a piece, and one other
 	running []*task
-	long    *longMerge
-	resumed bool // this leader has looked for a long merge of an earlier one
 }
 
 const (
@@ -55,7 +53,7 @@ func (s *Scheduler) observe() {
 			w = s.windows[at]
 		}
 		if stats.Term != s.term { // another leader may have merged its layers
-			w.resumed, w.stale = false, true
+			w.stale = true
 		}
 		// Each round of a change of label adds to every window. Only one that is to leave the disks is merged in between.
 		regrouping := s.Layout().Gathering() && !s.Layout().Offloads(id.Last(), s.Runtime.Wall().UnixNano())
@@ -92,8 +90,10 @@ func (s *Scheduler) plan(w *window) {
 	newest := w.id == cluster.OneWindow(s.newest)
 	p := policy{
 		filePoints: int64(s.FilePoints), quiet: w.quiet, written: newest && !w.quiet, mayFinish: w.quiet || newest,
-		tierSpan: uint64(s.Layout().SliceNanos / 4), aged: s.aged,
+		aged: s.aged, clock: clockOf(s.group, s.Layout().SliceNanos),
 	}
+	lately := s.Runtime.Wall().UnixNano() - p.clock.lengths[0]
+	p.present = w.id.First >= cluster.WindowOf(lately, s.Layout().SliceNanos)
 	w.plan(files, p)
 	for _, t := range w.waiting {
 		t.frees = slices.ContainsFunc(files, wasteful)
@@ -106,47 +106,25 @@ func (s *Scheduler) plan(w *window) {
 func (w *window) plan(files []*file, p policy) {
 	w.stale, w.waiting = false, nil
 	w.lacking = slices.ContainsFunc(files, func(f *file) bool { return lacks(&f.FileInfo, p.written) })
-	if !w.resumed {
-		w.long, w.resumed = resumeLongMerge(files), true
-	}
-	w.stepLong(files, p)
-	p.mayCut = w.long == nil
-	t, long := p.plan(w.free(files))
-	if t != nil {
-		w.waiting = append(w.waiting, t)
-	} else if long != nil {
-		w.long = long
-		w.stepLong(files, p)
-	}
-}
-
-// done notes that a task has been committed.
-func (w *window) done(t *task) {
-	if t.kind == piece && w.long != nil && w.long.cut == t.cut {
-		w.long.next = t.cut
-	}
-}
-
-func (w *window) stepLong(files []*file, p policy) {
-	if w.long == nil || slices.ContainsFunc(w.running, (*task).ofLongMerge) {
+	t := p.plan(newerThan(w.running, files))
+	if t == nil {
 		return
 	}
-	if t := w.long.step(files, p.piecePoints()); t != nil {
-		w.waiting = append(w.waiting, t)
-	} else {
-		w.long = nil
+	w.waiting = []*task{t}
+	if t.kind != piece {
+		return
+	}
+	// A piece may wait long for its turn, and newer layers must not pile up meanwhile.
+	if next := p.plan(newerThan(w.waiting, files)); next != nil {
+		w.waiting = append(w.waiting, next)
 	}
 }
 
-func (t *task) ofLongMerge() bool { return t.kind == split || t.kind == piece }
-
-// free returns the files of the layers that came after all that are being worked on.
-func (w *window) free(files []*file) []*file {
+// newerThan returns the files of the layers that came after all that some tasks work on.
+func newerThan(tasks []*task, files []*file) []*file {
 	var taken uint64
-	if w.long != nil {
-		taken = slices.Max(w.long.names)
-	}
-	for _, t := range w.running {
+	for _, t := range tasks {
+		taken = max(taken, t.through)
 		for _, f := range t.files {
 			taken = max(taken, f.Added)
 		}
