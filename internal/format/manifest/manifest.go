@@ -109,6 +109,7 @@ type Merge struct {
 	Span      uint8         // of the new files, as in cluster.FileRef; it needs Version7
 	FirstSeq  uint32        // of the new files, if the job has made some already; it needs Version7
 	Cuts      []uint32      // ascending; the series from each on get files of their own
+	Own       bool          // each holder merges its own copies, and sends nothing; it needs Version7
 }
 
 // Into returns the span of the new files.

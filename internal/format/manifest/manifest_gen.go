@@ -223,8 +223,8 @@ func (z Hit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendInt64(o, z.Window)
@@ -262,6 +262,7 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.Cuts {
 		o = msgp.AppendUint32(o, z.Cuts[za0004])
 	}
+	o = msgp.AppendBool(o, z.Own)
 	return
 }
 
@@ -470,6 +471,14 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Own, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Own")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -492,7 +501,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0003 := range z.Series {
 		s += z.Series[za0003].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Cuts) * (msgp.Uint32Size))
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize + msgp.Uint8Size + msgp.Uint32Size + msgp.ArrayHeaderSize + (len(z.Cuts) * (msgp.Uint32Size)) + msgp.BoolSize
 	return
 }
 

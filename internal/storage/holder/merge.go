@@ -18,8 +18,21 @@ import (
 // mergeStepPoints is how many points a merge holds decoded.
 const mergeStepPoints = 32 << 10
 
-// Merge has one of the window's holders rewrite the files, and returns the new ones once they are durable.
+// Merge has the new files' holders make them, and returns them once they are durable.
 func (s *Store) Merge(ctx context.Context, m *manifest.Merge) ([]manifest.Built, error) {
+	if nodes := holdersOfInputs(m); m.Own && len(nodes) > 0 {
+		files, err := s.mergeOnEach(ctx, m, nodes)
+		if !errors.Is(err, errNoneMerged) {
+			return files, err
+		}
+	}
+	once := *m
+	once.Own = false
+	return s.mergeOnce(ctx, &once)
+}
+
+// mergeOnce has one holder fetch the inputs that it lacks and merge them. The others pull the new files.
+func (s *Store) mergeOnce(ctx context.Context, m *manifest.Merge) ([]manifest.Built, error) {
 	// Start from a different holder for each job, so that merges spread over them.
 	turn := int(m.Job % uint64(len(m.Holders)))
 	holders := append(m.Holders[turn:len(m.Holders):len(m.Holders)], m.Holders[:turn]...)
@@ -38,6 +51,13 @@ func (s *Store) Merge(ctx context.Context, m *manifest.Merge) ([]manifest.Built,
 }
 
 func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply, error) {
+	if m.Own {
+		end, err := s.beginOwnMerge(ctx, m)
+		if err != nil {
+			return nil, err
+		}
+		defer end()
+	}
 	merging := sched.Places(s.merging)
 	if cluster.AnyOffloaded(m.Inputs) {
 		merging = s.mergingRemote
@@ -51,16 +71,14 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 		return nil, err
 	}
 	defer merging.Release()
-	use := space.Purge
 	if m.Gainless {
 		if err := s.checkMergeSpace(m.Inputs); err != nil {
 			return nil, err
 		}
-		use = space.Merge
 	}
 	w := s.NewWriter(Job{
-		Group: m.Group, Index: m.Job, Use: use, Copies: m.Copies, MaxPoints: m.MaxPoints, Sift: m.Sift,
-		Cores: m.Cores, FirstSeq: m.FirstSeq,
+		Group: m.Group, Index: m.Job, Use: useOf(m), Copies: m.Copies, MaxPoints: m.MaxPoints, Sift: m.Sift,
+		Cores: m.Cores, FirstSeq: m.FirstSeq, Own: m.Own,
 		Holders: func(cluster.Span) []cluster.NodeID { return m.Holders },
 	})
 	err := s.Read(ctx, m.Inputs, func(files []*slice.File) error {
@@ -72,6 +90,13 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 	}
 	built, err := w.Close(ctx)
 	return &mergeReply{Files: built}, err
+}
+
+func useOf(m *manifest.Merge) space.Use {
+	if m.Gainless {
+		return space.Merge
+	}
+	return space.Purge
 }
 
 // merger writes the series of one merge.

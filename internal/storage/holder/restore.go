@@ -25,6 +25,7 @@ func (s *Store) RestoreSoon(ctx, patience context.Context, ref *cluster.FileRef,
 	if ref.Offloaded() { // the store may hang, or have more than the disks can take, and repairs and writes must go on
 		turns, use = s.recalling, space.Backfill
 	}
+	s.awaitOwnMerge(patience, ref)
 	for s.inherit(ctx, ref); !s.hasSoundCopy(ctx, ref); {
 		if patience.Err() != nil {
 			return cmp.Or(ctx.Err(), ErrPostponed)

@@ -1,7 +1,7 @@
 // Package holder keeps a node's slice files, and copies, checks and repairs them.
 //
-// Files never change, so any copy is as good as another, and every copy is made the same way: the node
-// that needs it pulls it and checks its checksum.
+// Files never change, so any copy is as good as another. A node that needs one pulls it and checks its checksum,
+// unless it has merged the same bytes from its own files.
 package holder
 
 import (
@@ -72,16 +72,18 @@ type Store struct {
 
 	fetchedBytes prometheus.Counter
 	damagedFiles prometheus.Counter
+	mergeCopies  *prometheus.CounterVec
 
-	mu      locks.Mutex[Store]
-	copies  map[cluster.FileID]*localCopy
-	byGroup map[cluster.GroupID]map[*localCopy]struct{} // the same
-	busy    map[cluster.FileID]chan struct{}            // being fetched or deleted; closed when that ends
-	offers  map[cluster.FileID][]byte                   // built here, and not yet pulled by their holders
-	merged  []merged
-	syncing map[cluster.FileID]time.Duration // since when
-	remotes *simplelru.LRU[remoteName, *cached]
-	sources map[cluster.NodeID]int // how many files are being pulled from each
+	mu        locks.Mutex[Store]
+	copies    map[cluster.FileID]*localCopy
+	byGroup   map[cluster.GroupID]map[*localCopy]struct{} // the same
+	busy      map[cluster.FileID]chan struct{}            // being fetched or deleted; closed when that ends
+	offers    map[cluster.FileID][]byte                   // built here, and not yet pulled by their holders
+	merged    []merged
+	ownMerges map[jobID]chan struct{}          // closed when each ends
+	syncing   map[cluster.FileID]time.Duration // since when
+	remotes   *simplelru.LRU[remoteName, *cached]
+	sources   map[cluster.NodeID]int // how many files are being pulled from each
 
 	queue     []*localCopy // to be checked
 	unchecked int
@@ -140,16 +142,17 @@ func Open(cfg Config) (*Store, error) {
 		mergingRemote: sched.NewSemaphore(2), findingRemote: sched.NewSemaphore(2), remotes: newRemotes(),
 		pulling:   sched.NewSemaphore(mostPulls),
 		repairing: burst.New(cfg.Runtime, rest), recalling: burst.New(cfg.Runtime, rest),
-		sources:  map[cluster.NodeID]int{},
-		steady:   sched.NewSemaphore(steadyWrites),
-		enqueued: sched.NewSignal(),
-		found:    sched.NewSignal(),
-		copies:   map[cluster.FileID]*localCopy{},
-		byGroup:  map[cluster.GroupID]map[*localCopy]struct{}{},
-		busy:     map[cluster.FileID]chan struct{}{},
-		offers:   map[cluster.FileID][]byte{},
-		refused:  map[cluster.GroupID]struct{}{},
-		syncing:  map[cluster.FileID]time.Duration{},
+		sources:   map[cluster.NodeID]int{},
+		steady:    sched.NewSemaphore(steadyWrites),
+		enqueued:  sched.NewSignal(),
+		found:     sched.NewSignal(),
+		copies:    map[cluster.FileID]*localCopy{},
+		byGroup:   map[cluster.GroupID]map[*localCopy]struct{}{},
+		busy:      map[cluster.FileID]chan struct{}{},
+		offers:    map[cluster.FileID][]byte{},
+		ownMerges: map[jobID]chan struct{}{},
+		refused:   map[cluster.GroupID]struct{}{},
+		syncing:   map[cluster.FileID]time.Duration{},
 	}
 	s.cfg.FS = watchedFS{cfg.FS, &s.writes}
 	if err := s.list(); err != nil {
@@ -227,6 +230,12 @@ func (s *Store) registerMetrics() {
 	s.damagedFiles = with.NewCounter(prometheus.CounterOpts{
 		Name: "shardline_slice_damaged_total", Help: "Slice files on this node that were found damaged.",
 	})
+	s.mergeCopies = with.NewCounterVec(prometheus.CounterOpts{
+		Name: "shardline_merge_copies_total", Help: "Holders of this leader's merges without tiers, by how they got the new files.",
+	}, []string{"how"})
+	for _, how := range []string{mergedCopy, differedCopy, pulledCopy} {
+		s.mergeCopies.WithLabelValues(how)
+	}
 	gauge := func(name, help string, of func(*localCopy) int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
 			s.mu.Lock()

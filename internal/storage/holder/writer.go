@@ -36,6 +36,7 @@ type Job struct {
 	MaxPoints int  // in a file
 	Sift      bool // whether long runs get tiers, which takes several times as long
 	Cores     int  // that may build tiers at once, if more than one
+	Own       bool // the files are stored here alone, as each holder makes its own
 }
 
 // Writer builds the files of one job and stores them on their holders.
@@ -219,7 +220,9 @@ func (w *Writer) flush(ctx context.Context, shelves []shelf) error {
 		}
 		d := w.open[shelves[i]]
 		data, err := d.finish(ctx, w)
-		if err == nil {
+		if err == nil && w.job.Own {
+			err = w.store.saveHere(ctx, &d.Ref, data, w.job.Use)
+		} else if err == nil {
 			err = w.store.save(ctx, d.Ref, data, w.job.Copies, w.job.Use)
 		}
 		if err != nil {

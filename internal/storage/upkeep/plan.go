@@ -1,9 +1,11 @@
 package upkeep
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/sampling/sift"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -31,6 +33,16 @@ type task struct {
 
 func (t *task) readsStore() bool {
 	return slices.ContainsFunc(t.files, func(f *file) bool { return f.Ref.Offloaded() && f.DeadSeries < f.Series })
+}
+
+// isCheap reports whether each holder should do the task for itself. Tiers cost more to build three times than to send.
+func (t *task) isCheap() bool {
+	var longest int64
+	for _, l := range layersOf(t.files) {
+		longest += slices.MaxFunc(l.files, func(a, b *file) int { return cmp.Compare(a.LongestRun, b.LongestRun) }).LongestRun
+	}
+	offloaded := slices.ContainsFunc(t.files, func(f *file) bool { return f.Ref.Offloaded() })
+	return !offloaded && (!t.tiers || longest < sift.MinPoints)
 }
 
 // policy is all that the choice of a window's next task depends on, besides its files.

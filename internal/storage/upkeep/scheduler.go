@@ -191,6 +191,7 @@ func (s *Scheduler) run(ctx context.Context, t *task, unhurried bool) error {
 		return err
 	}
 	m.Sift, m.Long, m.Gainless = t.tiers, unhurried, !t.frees
+	m.Own = s.Layout().Has(cluster.Version7) && t.isCheap()
 	m.Cuts = t.allCuts(int64(s.FilePoints))
 	if len(t.cuts) > 0 {
 		m.Cut = t.cuts[0]
