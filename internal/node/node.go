@@ -213,6 +213,9 @@ func Open(cfg Config) (*Node, error) {
 			}
 			return n.Control.Topology().Reign(g).Term
 		},
+		ReusesLog: func() bool {
+			return cfg.Topology.Has(cluster.Version7) || n.opened.Load() && n.Control.Topology().Has(cluster.Version7)
+		},
 		OnlyCopy: cfg.onlyCopy(), MayBeAlone: cfg.mayBeAlone(), OtherWrites: n.Store.Writes,
 	})
 	if err != nil {

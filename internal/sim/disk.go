@@ -34,8 +34,46 @@ type inode struct {
 	data    []byte
 	synced  int // bytes of data
 	written time.Duration
+	// replaced has the bytes that writes have replaced since the last sync, oldest first. So many have been synced before.
+	replaced []replacement
+	settled  int
 
 	entries, syncedEntries map[string]*inode
+}
+
+// replacement is what a part of one sector held.
+type replacement struct {
+	offset int
+	old    []byte
+}
+
+const sectorBytes = 512
+
+// noteReplaced must come before data is written at an offset.
+func (n *inode) noteReplaced(data []byte, offset int) {
+	for at, end := offset, min(offset+len(data), n.synced); at < end; {
+		old := n.data[at:min(end, at-at%sectorBytes+sectorBytes)]
+		if !bytes.Equal(old, data[at-offset:][:len(old)]) {
+			n.replaced = append(n.replaced, replacement{at, bytes.Clone(old)})
+		}
+		at += len(old)
+	}
+}
+
+// loseReplacements takes each sector back to how it was at some moment since the last sync.
+func (d *Disk) loseReplacements(n *inode) {
+	if len(n.replaced) == 0 {
+		return
+	}
+	lost, kept := []float64{0, 0.1, 0.5, 1}[d.world.Rand.IntN(4)], map[int]bool{}
+	for _, r := range slices.Backward(n.replaced) {
+		if sector := r.offset / sectorBytes; kept[sector] || !d.world.Chance(lost) {
+			kept[sector] = true
+		} else if r.offset < len(n.data) {
+			copy(n.data[r.offset:], r.old)
+		}
+	}
+	n.settled, n.replaced = n.settled+len(n.replaced), nil
 }
 
 func newDirectory() *inode {
@@ -54,6 +92,7 @@ func (d *Disk) LosePower() { d.losePower(d.root) }
 func (d *Disk) losePower(n *inode) {
 	w := d.world
 	if n.entries == nil {
+		d.loseReplacements(n)
 		if tail := len(n.data) - n.synced; tail > 0 {
 			n.data = n.data[:n.synced+[]int{0, 0, tail, w.Rand.IntN(tail)}[w.Rand.IntN(4)]]
 			if kept := n.data[n.synced:]; len(kept) > 0 && w.Chance(0.3) {

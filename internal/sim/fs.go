@@ -217,7 +217,6 @@ func (f *file) Read(p []byte) (int, error) {
 	return 0, err
 }
 
-// WriteAt over synced bytes takes effect at once, which the product's append-only files cannot notice.
 func (f *file) WriteAt(p []byte, offset int64) (_ int, err error) {
 	d, n := f.mount.disk, f.inode
 	if f.closed || f.mount.process.dead {
@@ -227,6 +226,7 @@ func (f *file) WriteAt(p []byte, offset int64) (_ int, err error) {
 	if len(p) > 0 && growth > 0 && (d.Full || d.Capacity > 0 && d.Used()+growth > d.Capacity) {
 		p, err = p[:d.world.Rand.IntN(len(p))], pathError("write", f.name, syscall.ENOSPC)
 	}
+	n.noteReplaced(p, int(offset))
 	n.data = append(n.data, make([]byte, max(0, int(offset)+len(p)-len(n.data)))...)
 	n.written = d.world.now
 	return copy(n.data[offset:], p), err
@@ -241,7 +241,7 @@ func (f *file) Write(p []byte) (int, error) {
 // Sync makes durable what was written before it began.
 func (f *file) Sync() error {
 	d, n, w := f.mount.disk, f.inode, f.mount.disk.world
-	size := len(n.data)
+	size, replaced := len(n.data), n.settled+len(n.replaced)
 	if d.OnSync != nil && !f.mount.process.dead {
 		d.OnSync(f.name)
 	}
@@ -251,6 +251,9 @@ func (f *file) Sync() error {
 		return pathError("sync", f.name, syscall.EIO)
 	}
 	n.synced, n.syncedEntries = min(max(n.synced, size), len(n.data)), maps.Clone(n.entries)
+	if replaced > n.settled {
+		n.replaced, n.settled = n.replaced[replaced-n.settled:], replaced
+	}
 	return nil
 }
 

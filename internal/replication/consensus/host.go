@@ -53,6 +53,8 @@ type Config struct {
 	Peers   *liveness.Table // nil gives it one of its own
 	// DiskShort, if set, says when the log should give back space as soon as it can.
 	DiskShort func() bool
+	// ReusesLog is raftlog.Config.MayReuse.
+	ReusesLog func() bool
 	// OtherWrites, if set, says whether the node waits for its disk outside the log, with a count that rises while that goes
 	// on. An idle log shows nothing of the disk. It must not wait.
 	OtherWrites func() (waiting bool, progress uint64)
@@ -168,7 +170,7 @@ func Open(cfg Config) (*Host, error) {
 	if h.unsure == nil {
 		h.unsure = func(cluster.GroupID) bool { return false }
 	}
-	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand, Self: h.self}
+	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand, Self: h.self, MayReuse: cfg.ReusesLog}
 	h.wasAlone = cfg.OnlyCopy || raftlog.WasSoleVoter(diskCfg)
 	var err error
 	h.disk, h.stored, err = raftlog.Open(diskCfg)

@@ -19,10 +19,11 @@ import (
 // rig runs hosts in a simulation, and stands in for the control group.
 type rig struct {
 	*sim.Fleet
-	tuning consensus.Tuning
-	groups []*group
-	nodes  map[*sim.Process]*node
-	exits  []error
+	tuning     consensus.Tuning
+	groups     []*group
+	nodes      map[*sim.Process]*node
+	exits      []error
+	reusesLogs bool
 }
 
 // group is the wanted layout of a group, and the one history that its replicas may apply.
@@ -74,6 +75,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) (err error) {
 	}
 	host, err := consensus.Open(consensus.Config{
 		Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data/log", Log: m.Log, Tuning: tuning, OnlyCopy: alone, MayBeAlone: mayBeAlone,
+		ReusesLog: func() bool { return r.reusesLogs },
 	})
 	if err != nil {
 		return err

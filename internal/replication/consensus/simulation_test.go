@@ -17,8 +17,15 @@ func TestSeedsThatFoundBugs(t *testing.T) {
 
 func TestSeedsRepeat(t *testing.T) { sim.Repeats(t, 5, torment) }
 
+func TestSimulationWithReusedLogs(t *testing.T) {
+	sim.Seeds(t, 100, func(seed uint64) sim.Result { return torment(seed | reusedLogs | seed%2*slowLogs) })
+}
+
 // slowLogs, in a seed, makes reading the logs take time.
 const slowLogs = 1 << 40
+
+// reusedLogs, in a seed, has the logs write over their old segments.
+const reusedLogs = 1 << 41
 
 // torment runs groups of 1 to 5 replicas through faults, log truncation and membership changes.
 func torment(seed uint64) sim.Result {
@@ -35,6 +42,7 @@ func torment(seed uint64) sim.Result {
 		sizes = [][]int{{3}, {3}, {3}, {5}, {2}, {3, 5}, {2, 3, 4}, {1, 2, 3}, {1}}[rand.IntN(9)]
 		nodes := sizes[len(sizes)-1] + rand.IntN(3)
 		r.tuning = consensus.Tuning{SegmentBytes: 200 << rand.IntN(10), CheckpointEntries: 4 << rand.IntN(7), ChunkBytes: 300}
+		r.reusesLogs = seed&reusedLogs != 0
 		for range 1 + rand.IntN(2) {
 			r.addGroup(pick(r, nodes)...)
 		}

@@ -185,6 +185,9 @@ func (h *Host) trim() {
 		if err := h.disk.Trim(needed); err != nil {
 			h.stop(err)
 		}
+		if h.short != nil && h.short() {
+			h.disk.DropSpares()
+		}
 		h.trimming.Store(false)
 		h.writer.queued.Notify() // another trim may have been requested
 	})

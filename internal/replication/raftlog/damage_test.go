@@ -146,7 +146,7 @@ func TestABadSectorIsDamageAndAShortageIsNot(t *testing.T) {
 func TestALogThatWasCopiedOutlastsAPowerLoss(t *testing.T) {
 	from := testConfig()
 	l, _ := checkpointed(t, from)
-	check(t, l.startSegment())
+	check(t, l.startSegment(false))
 	disk, cfg := vfs.NewCrashableMem(), testConfig()
 	cfg.FS, cfg.Dir = disk, "/node/log"
 	check(t, disk.MkdirAll(cfg.Dir, 0o755))

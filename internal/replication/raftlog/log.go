@@ -6,7 +6,7 @@
 package raftlog
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,6 +26,7 @@ var ErrDamaged = errors.New("stored data is damaged")
 const (
 	segmentMagic     = "shardline log"
 	formatVersion    = 1
+	saltedVersion    = 2        // of a segment whose checksums have a key
 	blockBytes       = 32 << 10 // of the record framing
 	chunkHeaderBytes = 7        // each block begins with one
 )
@@ -51,6 +52,7 @@ type Entry struct {
 
 	Segment uint64 // zero until written
 	block   uint32
+	key     uint32 // of the segment's checksums
 }
 
 // Update changes one group.
@@ -68,6 +70,8 @@ type Config struct {
 	SegmentBytes int64
 	Rand         func() uint64
 	Self         cluster.NodeID
+	// MayReuse, if set, reports whether the node will never run a release that cannot read reused segments. It must not wait.
+	MayReuse func() bool
 }
 
 // Log is an open log. Write, LastSegment and Close must be called one at a time, and so must Trim.
@@ -81,18 +85,19 @@ type Log struct {
 	file     vfs.File
 	syncMark vfs.File // nil until it is needed
 	marked   bool     // its file may exist
-	buffer   *bufio.Writer
+	chunks   chunkWriter
 	records  *record.Writer
 	salt     uint64
 	count    uint32 // records in the open batch
 	scratch  []byte
+	spares   spares
 }
 
 // Write makes all the updates durable, or none, and notes in each entry where it lies.
 // After an error the log must be closed.
 func (l *Log) Write(updates []Update) error {
-	if l.valid >= l.cfg.SegmentBytes {
-		if err := l.startSegment(); err != nil && !errors.Is(err, errNoDescriptor) { // the old segment then grows
+	if l.valid >= l.cfg.SegmentBytes || l.chunks.key != 0 && l.votesAloneAfter(updates) {
+		if err := l.startSegment(l.salts(updates)); err != nil && !errors.Is(err, errNoDescriptor) { // the old segment then grows
 			return err
 		}
 	}
@@ -136,7 +141,7 @@ func (l *Log) putEntry(group cluster.GroupID, e *Entry) {
 	head = binary.LittleEndian.AppendUint32(append(head, e.Type), uint32(len(e.Data)))
 	l.put(head, e.Data)
 	offset, _ := l.records.LastRecordOffset()
-	e.Segment, e.block = l.last, uint32(offset/blockBytes)
+	e.Segment, e.block, e.key = l.last, uint32(offset/blockBytes), l.chunks.key
 }
 
 func (l *Log) putState(group cluster.GroupID) {
@@ -161,17 +166,33 @@ func (l *Log) commit() error {
 
 // startSegment begins a segment with every group's state, so that older segments matter only for their
 // entries. It gets its name once that much is durable.
-func (l *Log) startSegment() error {
-	path := l.segmentPath(l.last + 1)
-	dir, file, err := l.openSegmentFiles(path + tempSuffix)
+func (l *Log) startSegment(salted bool) error {
+	path, spare := l.segmentPath(l.last+1), ""
+	if salted {
+		spare = l.spares.take()
+	}
+	aside := cmp.Or(spare, path+tempSuffix)
+	dir, file, err := l.openSegmentFiles(aside, spare != "")
 	if err != nil {
+		if spare != "" {
+			l.spares.put(spare)
+		}
 		return fmt.Errorf("start a log segment: %w", err)
 	}
 	defer func() { _ = dir.Close() }()
 	_ = l.Close() // all that counts in it is durable
-	l.buffer.Reset(file)
-	l.file, l.records, l.salt = file, record.NewWriter(l.buffer), l.cfg.Rand()|1<<63|1
-	header := segmentHeader{Magic: segmentMagic, Version: formatVersion, Salt: l.salt, Previous: l.valid}
+	if l.chunks.key != 0 && l.valid >= l.cfg.SegmentBytes && l.valid < 2*l.cfg.SegmentBytes {
+		l.spares.noteFit(l.last)
+	}
+	header := segmentHeader{Magic: segmentMagic, Version: formatVersion, Salt: l.cfg.Rand() | 1<<63 | 1, Previous: l.valid}
+	if salted {
+		header.Version = saltedVersion
+	}
+	l.chunks = chunkWriter{file: file, key: header.key(), buffer: l.chunks.buffer[:0]}
+	if spare != "" {
+		l.chunks.stale = l.cfg.SegmentBytes
+	}
+	l.file, l.records, l.salt = file, record.NewWriter(&l.chunks), header.Salt
 	head, _ := header.MarshalMsg([]byte{kindHeader})
 	l.put(head, nil)
 	for _, group := range slices.Sorted(maps.Keys(l.states)) {
@@ -179,7 +200,7 @@ func (l *Log) startSegment() error {
 	}
 	err = l.commit()
 	if err == nil {
-		err = l.cfg.FS.Rename(path+tempSuffix, path)
+		err = l.cfg.FS.Rename(aside, path)
 	}
 	if err == nil {
 		err = dir.Sync()
@@ -194,18 +215,30 @@ func (l *Log) startSegment() error {
 // LastSegment returns the number of the newest segment.
 func (l *Log) LastSegment() uint64 { return l.last }
 
-// Trim deletes the segments before the given one, which is at most LastSegment. The caller must know that
-// durable checkpoints cover their entries.
+// Trim gives up the segments before the given one, which is at most LastSegment. The caller must know that
+// durable checkpoints cover their entries, and that nobody reads them.
 func (l *Log) Trim(before uint64) error {
 	for ; l.first < before; l.first++ {
-		if err := l.cfg.FS.Remove(l.segmentPath(l.first)); err != nil {
-			return fmt.Errorf("trim the log: %w", err)
-		}
-		// A crash must not leave a hole in the numbers.
-		if err := durable.SyncDir(l.cfg.FS, l.cfg.Dir); err != nil {
+		if err := l.retire(l.first); err != nil {
 			return fmt.Errorf("trim the log: %w", err)
 		}
 	}
+	return nil
+}
+
+// retire syncs the directory, since a crash must leave no hole in the numbers, and no new records under an old name.
+func (l *Log) retire(segment uint64) error {
+	path := l.segmentPath(segment)
+	if !l.spares.wants(segment) {
+		if err := l.cfg.FS.Remove(path); err != nil {
+			return err
+		}
+		return durable.SyncDir(l.cfg.FS, l.cfg.Dir)
+	}
+	if err := l.publish(path, path+tempSuffix); err != nil {
+		return err
+	}
+	l.spares.put(path + tempSuffix)
 	return nil
 }
 

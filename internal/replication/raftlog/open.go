@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tinylib/msgp/msgp"
 
@@ -36,7 +34,7 @@ func Open(cfg Config) (*Log, Groups, error) {
 	if err := durable.MkdirAll(cfg.FS, cfg.Dir); err != nil {
 		return nil, nil, fmt.Errorf("create %s: %w", cfg.Dir, err)
 	}
-	l := &Log{cfg: cfg, states: map[cluster.GroupID]*State{}, first: 1, buffer: bufio.NewWriterSize(nil, 256<<10)}
+	l := &Log{cfg: cfg, states: map[cluster.GroupID]*State{}, first: 1}
 	names, err := cfg.FS.List(cfg.Dir)
 	if err != nil {
 		return nil, nil, fmt.Errorf("list %s: %w", cfg.Dir, err)
@@ -62,7 +60,7 @@ func Open(cfg Config) (*Log, Groups, error) {
 		err = l.syncFound(names)
 	}
 	if err == nil {
-		err = l.startSegment()
+		err = l.startSegment(l.salts(nil))
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, l.Close())
@@ -157,8 +155,13 @@ type segment struct {
 
 // replay applies the segment's whole batches.
 func (s *segment) replay(groups Groups) error {
+	if first := recordAt(s.data); first != nil && first[0] == kindHeader {
+		if _, err := s.decode(first, 0); err != nil {
+			return err
+		}
+	}
 	var (
-		reader = record.NewReader(bytes.NewReader(s.data), 0)
+		reader = readRecords(bytes.NewReader(s.data), 0, s.header.key())
 		body   bytes.Buffer
 		batch  []Update
 	)
@@ -214,15 +217,15 @@ func (s *segment) decode(rec []byte, block uint32) (u Update, err error) {
 	switch rec[0] {
 	case kindHeader:
 		_, err = s.header.UnmarshalMsg(rec[1:])
-		if s.header.Version > formatVersion {
-			return u, fmt.Errorf("%s has format version %d; this program reads up to %d", s.path, s.header.Version, formatVersion)
+		if s.header.Version > saltedVersion {
+			return u, fmt.Errorf("%s has format version %d; this program reads up to %d", s.path, s.header.Version, saltedVersion)
 		}
 	case kindEntry:
 		if len(rec) < entryHeaderBytes || int(decodeEntryHeader(rec).Size) != len(rec)-entryHeaderBytes {
 			return u, damaged(s.path, "an entry of %d bytes in block %d", len(rec), block)
 		}
 		e := decodeEntryHeader(rec)
-		e.Segment, e.block = s.number, block
+		e.Segment, e.block, e.key = s.number, block, s.header.key()
 		if e.Type != 0 {
 			e.Data = bytes.Clone(rec[entryHeaderBytes:])
 		}

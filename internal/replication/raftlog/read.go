@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,7 +61,7 @@ func (c *cursor) seek(e *Entry) error {
 	} else if target-(c.start+c.reader.Offset()) < blockBytes {
 		return nil
 	}
-	c.start, c.reader = target, record.NewReader(io.NewSectionReader(c.file, target, math.MaxInt64-target), 0)
+	c.start, c.reader = target, readRecords(c.file, target, e.key)
 	return nil
 }
 

@@ -33,6 +33,9 @@ func EndsAlone(cfg Config) bool {
 // recordAt returns the record that data begins with, or nil unless that is sound and in one chunk.
 func recordAt(data []byte) []byte {
 	const wholeChunk = 1 // a chunk's header is its checksum, length and type
+	if len(data) < chunkHeaderBytes {
+		return nil
+	}
 	size := int(binary.LittleEndian.Uint16(data[4:]))
 	if data[6] != wholeChunk || size < 5 || chunkHeaderBytes+size > len(data) {
 		return nil

@@ -12,9 +12,14 @@ import (
 var errNoDescriptor = errors.New("no descriptor is free")
 
 // openSegmentFiles takes both descriptors that starting a segment needs, before the old segment is given up.
-func (l *Log) openSegmentFiles(path string) (dir, file vfs.File, err error) {
+func (l *Log) openSegmentFiles(path string, isSpare bool) (dir, file vfs.File, err error) {
 	if dir, err = l.cfg.FS.OpenDir(l.cfg.Dir); err == nil {
-		if file, err = l.cfg.FS.Create(path, vfs.WriteCategoryUnspecified); err != nil {
+		if isSpare {
+			file, err = l.cfg.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		} else {
+			file, err = l.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+		}
+		if err != nil {
 			_ = dir.Close() // nothing was written
 		}
 	}

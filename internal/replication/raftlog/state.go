@@ -51,6 +51,14 @@ type segmentHeader struct {
 	Previous int64 // how many bytes of the segment before this one count
 }
 
+// key returns what the segment's checksums are flipped by.
+func (h *segmentHeader) key() uint32 {
+	if h.Version < saltedVersion {
+		return 0
+	}
+	return uint32(h.Salt)
+}
+
 type checkpointHeader struct {
 	Magic      string
 	Version    uint32

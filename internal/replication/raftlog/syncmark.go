@@ -48,13 +48,8 @@ func (l *Log) votesAlone(s *State) bool {
 
 // removeSyncMark removes the file once every group has other voters.
 func (l *Log) removeSyncMark() {
-	if !l.marked {
+	if !l.marked || l.votesAloneAfter(nil) {
 		return
-	}
-	for _, s := range l.states {
-		if l.votesAlone(s) {
-			return
-		}
 	}
 	if l.syncMark != nil {
 		_ = l.syncMark.Close()
