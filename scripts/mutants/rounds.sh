@@ -7,3 +7,5 @@ mutant log-unsalted replication/raftlog/state.go 'return uint32(h.Salt)' 'return
 mutant log-spare-unsynced replication/raftlog/log.go 'l.publish(path, path+tempSuffix)' 'l.cfg.FS.Rename(path, path+tempSuffix)' ./internal/replication/raftlog -run OutlastsLossesOfPower
 mutant log-salted-early replication/raftlog/reuse.go ' && l.cfg.MayReuse()' '' ./internal/replication/raftlog -run OnlyOnceTheyMayBe
 mutant log-salted-alone replication/raftlog/reuse.go ' && !l.votesAloneAfter(updates)' '' ./internal/replication/raftlog -run CanBeSalvaged
+mutant bundle-awaits-seal storage/home/bundle.go 'r.loggedSeals.Load() > 0' 'r.loggedSeals.Load() < 0' ./internal/sim/overload -run SealHoldsUpNoOther
+mutant checkpoint-with-heads replication/consensus/checkpoint.go 'g.sinceBytes-bufferedWeight*g.buffered' 'g.sinceBytes-2*g.buffered' ./internal/replication/consensus -run CheckpointsFollowSeals

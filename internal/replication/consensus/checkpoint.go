@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -20,23 +21,33 @@ const (
 	tailLife = 5 * time.Second
 	// secureRate bounds the bytes a second of all the checkpoints that Secure asks of one node.
 	secureRate = 4 << 20
+	// A buffered byte goes into a checkpoint only for bufferedWeight bytes of log.
+	bufferedWeight = 8
+	// Each entry takes memory until a checkpoint has it. That may be about half of what is buffered.
+	bufferedPerEntry = 128
+	// A checkpoint is replaced at usualAge, unless the state is mostly buffered. longestAge is more than any data is buffered for.
+	usualAge, longestAge = 5 * time.Minute, 15 * time.Minute
+	// slowCheckpointBytes take about a millisecond to encode.
+	slowCheckpointBytes = 256 << 10
+	// gapPatience is how long a checkpoint that is due waits for a moment at which no proposal would wait behind it.
+	gapPatience = 500 * time.Millisecond
 )
 
 // checkpoints is a replica's state of taking checkpoints and dropping the log before them.
 type checkpoints struct {
-	sinceBytes, sinceEntries int64 // applied since the last one
-	lastingBytes             int64 // of the last one, without what was buffered
-	buffered                 int64 // now
-	checkpointAt             time.Duration
-	checkpointRetry          time.Duration // after one that found no space
-	checkpointing            bool
-	diskFull                 bool     // the last one did not fit on the disk
-	toSecure                 uint64   // the index that Secure waits for
-	durable, previous        uint64   // the indexes of the last two that the disk counts on
-	installed                uint64   // of the last one from a leader
-	sending                  []uint64 // of those that are on their way to followers
-	arriving                 *arrival
-	received                 *received
+	growth
+	notDueAt          time.Duration // when none was last due
+	snapshotting      atomic.Bool   // the applier has a large checkpoint to encode
+	checkpointAt      time.Duration
+	checkpointRetry   time.Duration // after one that found no space
+	checkpointing     bool
+	diskFull          bool     // the last one did not fit on the disk
+	toSecure          uint64   // the index that Secure waits for
+	durable, previous uint64   // the indexes of the last two that the disk counts on
+	installed         uint64   // of the last one from a leader
+	sending           []uint64 // of those that are on their way to followers
+	arriving          *arrival
+	received          *received
 }
 
 func errRestore(group cluster.GroupID, err error) error {
@@ -56,21 +67,37 @@ func (r *replica) restartCount(checkpointBytes int, buffered int64) {
 	r.lastingBytes, r.checkpointAt = max(int64(checkpointBytes)-buffered, 0), r.host.rt.Now()
 }
 
-// checkpointDue holds checkpoints to half the log's bytes under load, and still frees an idle group's log.
-// While the state machine buffers much, a checkpoint would only write the log's points a second time.
+// growth is what a replica has applied since its last checkpoint, and what the next would hold.
+type growth struct {
+	sinceBytes, sinceEntries int64
+	lastingBytes             int64 // of the last one, without what was buffered
+	buffered                 int64 // now
+}
+
+// earnsCheckpoint holds checkpoints to half the log's bytes under load, and still frees an idle group's log.
+//
+// What the state machine buffers is in the log already, so it counts many times. It then grows faster than the log, and a
+// checkpoint falls due just after it has been let go.
+func (g growth) earnsCheckpoint(tuning Tuning, age time.Duration) bool {
+	bytes, entries := g.sinceBytes-bufferedWeight*g.buffered, g.sinceEntries-g.buffered/bufferedPerEntry
+	switch {
+	case bytes >= max(tuning.CheckpointBytes, 2*g.lastingBytes), entries >= tuning.CheckpointEntries:
+		return true
+	case g.buffered > g.lastingBytes:
+		return age > longestAge
+	}
+	return age > usualAge || age > time.Minute && bytes >= g.lastingBytes/8
+}
+
+// checkpointDue also sees to it that a group keeps only so much of the shared log.
 func (r *replica) checkpointDue(now time.Duration) bool {
-	tuning, age := r.host.tuning, now-r.checkpointAt
-	size, swollen := r.lastingBytes+r.buffered, r.buffered > max(tuning.CheckpointBytes, r.lastingBytes)
+	tuning, age, size := r.host.tuning, now-r.checkpointAt, r.lastingBytes+r.buffered
 	switch {
 	case r.applied.Index <= r.store.state.Checkpoint.Position.Index:
 		return false
-	case r.store.wantCheckpoint:
-		return true
-	case r.sinceBytes >= max(tuning.CheckpointBytes, 2*size), age > 5*time.Minute:
+	case r.store.wantCheckpoint, r.earnsCheckpoint(tuning, age):
 		return true
 	case r.toSecure > r.store.state.Checkpoint.Position.Index && r.applied.Index >= r.toSecure && age > r.securePause(size):
-		return true
-	case !swollen && (r.sinceEntries >= tuning.CheckpointEntries || age > time.Minute && r.sinceBytes >= size/8):
 		return true
 	}
 	segment := r.store.at(r.store.state.Checkpoint.Position.Index + 1).Segment
@@ -93,6 +120,12 @@ func (h *Host) Secure(group cluster.GroupID, index uint64) bool {
 	return secure && (err == nil || h.ctx.Err() == nil)
 }
 
+// Snapshotting reports whether an entry of a group would now wait for a large checkpoint to be encoded.
+func (h *Host) Snapshotting(group cluster.GroupID) bool {
+	r, err := h.replica(group)
+	return err == nil && r.snapshotting.Load()
+}
+
 // securePause is the least age of a checkpoint that Secure has replaced.
 func (r *replica) securePause(size int64) time.Duration {
 	if r.host.short != nil && r.host.short() {
@@ -102,9 +135,15 @@ func (r *replica) securePause(size int64) time.Duration {
 }
 
 func (r *replica) tickCheckpoints(now time.Duration) {
-	if !r.checkpointing && now >= r.checkpointRetry && r.checkpointDue(now) && r.host.checkpointJobs.Load() < maxCheckpointJobs {
+	due := !r.checkpointing && now >= r.checkpointRetry && r.checkpointDue(now)
+	if !due {
+		r.notDueAt = now
+	}
+	inGap := len(r.proposals)+len(r.queued) == 0 || r.store.wantCheckpoint || now-r.notDueAt > gapPatience
+	if due && inGap && r.host.checkpointJobs.Load() < maxCheckpointJobs {
 		r.host.checkpointJobs.Add(1)
 		r.checkpointing = true
+		r.snapshotting.Store(r.lastingBytes+r.buffered >= slowCheckpointBytes)
 		r.queueTask(task{checkpoint: true})
 	}
 	if r.arriving != nil && !r.arriving.storing && now > r.arriving.heard+chunkLimit {
@@ -136,6 +175,7 @@ func (r *replica) unneededIndex(now time.Duration) uint64 {
 // takeCheckpoint runs on the applier, and leaves the writing to another goroutine.
 func (r *replica) takeCheckpoint() {
 	data := r.sm.Snapshot()
+	r.snapshotting.Store(false)
 	r.do(func() {
 		cp := raftlog.Checkpoint{Position: r.applied, Members: r.members}
 		r.restartCount(len(data), r.buffered)
@@ -175,6 +215,7 @@ func (r *replica) adoptCheckpoint(cp raftlog.Checkpoint) {
 func (r *replica) endCheckpoint() {
 	if r.checkpointing {
 		r.checkpointing = false
+		r.snapshotting.Store(false)
 		r.host.checkpointJobs.Add(-1)
 	}
 }

@@ -29,10 +29,14 @@ const (
 	inlinePoints = 1024
 	// togetherTries is how often a bundle's parts are checked together. A seal makes all of them stale at once.
 	togetherTries = 2
+	// With pausingSeries, a seal's entry takes longer than the round of the logs that a part costs if it goes alone.
+	pausingSeries = 2000
 )
 
 // serveBundle stores small parts together: they share one look into the files, and each group's share one round of its
 // log. Any other part, and one that fails so, gets a goroutine.
+//
+// There is one reply for all. So a part whose group pauses is left for the gateway to send alone, unless all groups do.
 func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []byte) (reply []byte, err error) {
 	parcels, err := ReadParcels(request)
 	if err != nil {
@@ -41,11 +45,14 @@ func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []b
 	ctx = shared(ctx)
 	var small, large []*delivery
 	all := make([]delivery, len(parcels))
+	anyGoesOn := slices.ContainsFunc(parcels, func(p Parcel) bool { return !s.isPausing(p.Header.Group) })
 	for i := range all {
 		all[i].Parcel = &parcels[i]
-		if parcels[i].Header.Points <= min(inlinePoints, s.Tuning.BulkPoints-1) {
+		switch header := &parcels[i].Header; {
+		case anyGoesOn && s.isPausing(header.Group):
+		case header.Points <= min(inlinePoints, s.Tuning.BulkPoints-1):
 			small = append(small, &all[i])
-		} else {
+		default:
 			large = append(large, &all[i])
 		}
 	}
@@ -66,6 +73,12 @@ func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []b
 	}
 	buffers.Put(request)
 	return reply, nil
+}
+
+// isPausing reports whether a group's next entry would wait for a walk through all its series.
+func (s *Service) isPausing(group cluster.GroupID) bool {
+	r, err := s.leader(group)
+	return err == nil && (r.loggedSeals.Load() > 0 || s.Host.Snapshotting(group))
 }
 
 func (s *Service) writeAlone(ctx context.Context, d *delivery) (err error) {

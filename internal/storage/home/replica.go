@@ -42,6 +42,7 @@ type replica struct {
 	repairs
 
 	claimedAll    atomic.Bool  // see claimBeforeForgetting
+	loggedSeals   atomic.Int32 // proposed and not yet applied, if they will take long
 	overdueCounts atomic.Int32 // see countPromptly
 
 	loneJobs atomic.Int32 // running, and begun while the cluster had one node
@@ -120,6 +121,10 @@ const stepTimeout = 10 * time.Second
 func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (uint64, *state.Result, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, 3*stepTimeout)
 	defer cancel()
+	if _, seals := entry.(*state.Seal); seals && r.state.SeriesCount() >= pausingSeries {
+		r.loggedSeals.Add(1)
+		defer r.loggedSeals.Add(-1)
+	}
 	return r.proposeWithin(ctx, 0, state.Encode(entry, rest))
 }
 
