@@ -9,6 +9,9 @@ import (
 // Builder writes a file. Its zero value is ready, and the same points always give the same bytes. It
 // encodes as it goes, so it holds little more than the file.
 type Builder struct {
+	// Format is Version4, or else stands for Version. Set it before the first point. Copying a run of Version4 sets it too.
+	Format int
+
 	data                []byte
 	ids, entries, tiers []byte
 
@@ -63,17 +66,24 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 // Finish returns the file, which the caller then owns, and empties the Builder.
 func (b *Builder) Finish() []byte {
 	b.endRun()
-	version := uint16(Version)
-	if b.hasText {
-		version, b.hasText = textVersion, false
-	}
-	label := le.AppendUint16([]byte(magic), version)
+	label := le.AppendUint16([]byte(magic), b.version())
 	label = appendUint40(appendUint40(label, len(b.ids)/idSize), len(b.data))
 	data := buffers.Grow(b.data, len(b.ids)+len(b.entries)+len(b.tiers)+vector.Overread)
 	data = append(append(append(append(data, b.ids...), b.entries...), b.tiers...), make([]byte, vector.Overread)...)
 	copy(data[len(data)-footerSize:], appendChecksum(le.AppendUint32(label, uint32(len(b.tiers)/tierSize)), 0, 0))
 	b.data, b.ids, b.entries, b.tiers, b.run = nil, b.ids[:0], b.entries[:0], b.tiers[:0], Run{}
+	b.hasText = false
 	return data
+}
+
+func (b *Builder) version() uint16 {
+	switch {
+	case b.Format == Version4:
+		return Version4
+	case b.hasText:
+		return textVersion
+	}
+	return Version
 }
 
 // Grow makes room for a file of so many bytes.

@@ -74,6 +74,9 @@ func (b *Builder) Copy(r *Run, t *Tier) error {
 	tableSize := (r.units() + 1) * offsetSize
 	b.endRun()
 	b.run = *r
+	if r.file.version == Version4 {
+		b.Format = Version4
+	}
 	b.reserve(t.Size() + r.table - from + tableSize + idSize + entrySize + vector.Overread)
 	if t != nil {
 		b.run.tier = t.tier

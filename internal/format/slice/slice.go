@@ -19,10 +19,13 @@ var ErrDamaged = errors.New("damaged slice file")
 
 const (
 	magic = "SHSL"
-	// Version is the format that is written. Version 1 is only read. It has no tiers, and a header in place of the footer.
+	// Version is the format that is written unless another is asked for. Version 1 is only read. It has no tiers, and a
+	// header in place of the footer.
 	Version = 2
 	// textVersion is that of a file with a run of text, and is otherwise the same.
 	textVersion = 3
+	// Version4 has clocks, differences of higher order and links. It needs cluster.Version7.
+	Version4 = 4
 
 	headerSize = 20 // magic, version, run count, directory offset, checksum
 	footerSize = 24 // the same with a count of tiers
@@ -86,8 +89,8 @@ func open(f *File) (*File, error) {
 		return nil, err
 	}
 	f.version, f.runs, f.directory = int(le.Uint16(label[4:])), uint40(label[6:]), uint40(label[11:])
-	if f.version > textVersion || (f.version > 1) != (len(label) == footerSize) {
-		return nil, fmt.Errorf("slice file has format version %d, and this program reads up to version %d", f.version, textVersion)
+	if f.version > Version4 || (f.version > 1) != (len(label) == footerSize) {
+		return nil, fmt.Errorf("slice file has format version %d, and this program reads up to version %d", f.version, Version4)
 	}
 	if f.version > 1 {
 		f.tiers = int(le.Uint32(label[16:]))
