@@ -40,6 +40,7 @@ var (
 	warmUp   = flag.Duration("warm-up", 10*time.Second, "time before measuring")
 	duration = flag.Duration("duration", 30*time.Second, "time to measure")
 	steady   = flag.Bool("steady", false, "seal at the end of the warm-up, so that the last seal has no point that defined its series")
+	even     = flag.Bool("even", false, "have no quarter of the senders be due at the same moment")
 	pause    = flag.Duration("pause", 0, "stop all nodes for so long after the warm-up")
 )
 
@@ -114,9 +115,9 @@ func report(senders []*sender, unsealed, cpu time.Duration, resumed time.Time) {
 		behind = max(behind, s.behindAt.Sub(resumed))
 	}
 	slices.Sort(waits)
-	fmt.Printf("%s of %d points: %.3f million points a CPU-second, %d ns a point (%d before the last seal); p50 %d ms, p99 %d ms; %d tries failed; %.0f stored a second\n",
+	fmt.Printf("%s of %d points: %.3f million points a CPU-second, %d ns a point (%d before the last seal); p50 %.1f ms, p99 %.1f ms; %d tries failed; %.0f stored a second\n",
 		*format, points/len(waits), float64(points)/cpu.Seconds()/1e6, int(cpu)/points, int(unsealed)/points,
-		waits[len(waits)/2].Milliseconds(), waits[len(waits)*99/100].Milliseconds(), failures, float64(len(waits))/duration.Seconds())
+		waits[len(waits)/2].Seconds()*1e3, waits[len(waits)*99/100].Seconds()*1e3, failures, float64(len(waits))/duration.Seconds())
 	if *pause > 0 {
 		fmt.Printf("a sender was last behind %.1f s after the pause\n", behind.Seconds())
 	}

@@ -62,7 +62,7 @@ func (s *sender) getToken(ctx context.Context) error {
 // run sends from some time to another, and counts from one between. A quarter of the senders are due at the same moment.
 func (s *sender) run(ctx context.Context, began, from, until time.Time) {
 	due := began.Add(rand.N(min(*warmUp/2, 4*time.Second)).Truncate(*every))
-	if s.first / *each % 4 != 0 {
+	if s.first / *each % 4 != 0 || *even {
 		due = due.Add(rand.N(*every).Truncate(time.Millisecond))
 	}
 	s.start = due.Add(-*every).UnixNano()
