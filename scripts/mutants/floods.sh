@@ -19,4 +19,7 @@ mutant queue-owes-nothing admission/limiter/debt.go 'max(c.debt, waiting)' 'c.de
 mutant never-swamped gateway/write/lane.go 'return l.isFlooded(now) &&' 'return false &&' ./internal/gateway/write -run KeepsLittle
 # A flood whose cost is its messages.
 mutant flood-old-growth admission/limiter/limit.go 'c.grewAt > p.req.Began-p.req.Cost.Transit' 'c.grewAt > longAgo' ./internal/admission -run GrewLongAgo
-mutant flood-timeouts-repay admission/limiter/permit.go 'p.running() && !p.expired(now)' 'p.running()' ./internal/sim/overload -run NothingIsAnswered
+mutant flood-timeouts-repay admission/limiter/permit.go 'p.running() && !p.expired(now)' 'p.running()' ./internal/admission -run TimeOutRepay
+mutant starved-starts admission/limiter/queue.go 'case p.isFutile(now):' 'case false:' ./internal/admission -run StarvedGateway
+mutant starved-is-outage admission/limiter/outage.go 'if l.starved() > 0 || l.stalls' 'if l.stalls' ./internal/admission -run StarvedGateway
+mutant starved-unnoticed net/liveness/ping.go 't.pingSelf(t.rt.Now())' '' ./internal/sim/overload -run NothingIsAnsweredStaysRefusedWhatever

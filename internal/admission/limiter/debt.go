@@ -61,7 +61,7 @@ func (p *Permit) strained(now time.Duration) bool {
 // isExcess reports whether the debt of a request's class would take over a third of its timeout to repay.
 func (p *Permit) isExcess(now time.Duration) bool {
 	c := p.class()
-	return c.overloaded(now) || !c.isOpening(p) && p.behind() > p.repayable(p.req.Timeout/tuning.DebtShare, now)
+	return c.overloaded(now) || p.isFutile(now) || !c.isOpening(p) && p.behind() > p.repayable(p.req.Timeout/tuning.DebtShare, now)
 }
 
 // behind returns the debt by which a request is judged. That is at least the work that waits, since requests which never

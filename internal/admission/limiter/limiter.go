@@ -55,6 +55,9 @@ type Limiter struct {
 	Patience func(admission.Cost) time.Duration
 	// Woken, if set, reports whether this node has just been paused, which is an outage for its clients. It must not wait.
 	Woken func() bool
+	// Starved, if set, returns how long all of a request's messages would wait for this node's own cores, or zero if
+	// those are not full. It must not wait.
+	Starved func() time.Duration
 
 	rt sched.Runtime
 

@@ -60,7 +60,7 @@ func (p *Permit) Hindered() (hindered bool) {
 // stallHung stalls the requests that hang, whatever the cause. Nodes serve a class in order, so one that stands in a queue
 // either moves, or sees older ones move.
 func (l *Limiter) stallHung(now time.Duration) {
-	if l.Patience == nil || now-l.sweptAt < look/2 {
+	if l.Patience == nil || l.starved() > 0 || now-l.sweptAt < look/2 {
 		return
 	}
 	l.sweptAt = now
@@ -79,7 +79,7 @@ func (l *Limiter) stallHung(now time.Duration) {
 // outage reports whether a fault keeps the cluster from working, or has just done so. That ends all debts but an overload's.
 func (l *Limiter) outage(now time.Duration) bool {
 	l.stallHung(now)
-	if l.stalls <= l.running && now >= l.outageEnds && (l.Woken == nil || !l.Woken()) {
+	if l.starved() > 0 || l.stalls <= l.running && now >= l.outageEnds && (l.Woken == nil || !l.Woken()) {
 		return false
 	}
 	for i := range l.classes {
@@ -88,4 +88,18 @@ func (l *Limiter) outage(now time.Duration) bool {
 		}
 	}
 	return true
+}
+
+// starved returns what Limiter.Starved does. While it is not zero, silence is a queue and no outage.
+func (l *Limiter) starved() time.Duration {
+	if l.Starved == nil {
+		return 0
+	}
+	return l.Starved()
+}
+
+// isFutile reports whether this node's full cores alone would make a request miss its timeout.
+func (p *Permit) isFutile(now time.Duration) bool {
+	wait := p.l.starved()
+	return wait > 0 && !p.req.Patient && now+wait > p.req.Began+p.req.Timeout
 }

@@ -51,6 +51,8 @@ func (c *class) full(now time.Duration) bool {
 // hasRoom reports whether the work in flight and the queues let a request start.
 func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 	switch {
+	case p.isFutile(now):
+		return false
 	case p.req.Cost.Stream: // it takes only what others leave
 		return c.work < c.limit && now-p.req.Began >= tuning.RestFactor*min(c.met-tuning.StreamTarget, tuning.Jam)
 	case p.modesty != 0:

@@ -169,6 +169,7 @@ func (t *Table) outlasts(ended <-chan struct{}, d time.Duration) bool {
 func (t *Table) judge(id cluster.NodeID, sent time.Duration, verdict Health, why string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.pingSelf(t.rt.Now())
 	p := t.peer(id)
 	if p.heard > sent || p.verdict >= verdict {
 		return

@@ -79,6 +79,7 @@ type Table struct {
 	known    []*peer // the same, in a fixed order
 	surveyed time.Duration
 	farthest horizon
+	own      ownDelay
 	transit  spread        // of the time that messages spend on their way
 	delay    spread        // of the part of transit that is not distance
 	usual    holdUp        // of all nodes' answers

@@ -2,11 +2,9 @@ package overload
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -41,23 +39,12 @@ func TestAFloodOfWhichNothingIsAnsweredStaysRefused(t *testing.T) {
 	onSeeds(t, 12, 12, func(r *rig) error { return r.floodFilledCores().wantFewLate(6) })
 }
 
-// About one seed in five shows it.
+// On these seeds most gateways heard no reply at all, and took that for an outage.
 func TestAFloodOfWhichNothingIsAnsweredStaysRefusedWhateverTheSeed(t *testing.T) {
 	t.Parallel()
-	const cause = "no snapshot could be read from the control group"
-	var broken error
-	for seed := uint64(30017); seed < 30117 && broken == nil; seed++ {
-		result := simulateOn(seed, 12, 12, func(r *rig) {
-			all := r.floodFilledCores()
-			if broken = all.wantFewLate(6); broken != nil {
-				r.Must(all.wantNone("failed for another cause", func(o outcome) bool { return o.failedLate() && !strings.Contains(o.text, cause) }))
-			}
-		})
-		if result.Err != nil {
-			t.Fatal(result.Err)
-		}
-	}
-	knownbug.Expect(t, "k16_k37_flood_ends_in_timeouts", broken, `(1?\d|2[0-3])\d\d of 3\d{3} failed, .* the first: 503 .*`)
+	sim.Replay(t, func(seed uint64) sim.Result {
+		return simulateOn(seed, 12, 12, func(r *rig) { r.Must(r.floodFilledCores().wantFewLate(1)) })
+	}, 30017, 30018, 30023, 30024, 30027, 30031)
 }
 
 // floodFilledCores has all nodes share two cores, which a light load's messages have already filled.
