@@ -272,7 +272,7 @@ func (d *describer) listFiles(ctx context.Context) error {
 		}
 		f.Ref.Holders, f.Window, f.Runs = nil, info.Window, manifest.JoinRuns(f.Runs)
 		// A file that was written just as a restore changed the length of windows has the former.
-		f.Whole = f.Whole && points == info.Points && f.InWindow(d.Control.Topology().SliceNanos)
+		f.Whole = f.Whole && points == info.Points && f.InSpan(d.Control.Topology().SliceNanos)
 		f.Ref.Object = nil // a backup has all its files itself
 		due := d.name(ctx, f)
 		d.image.Files = append(d.image.Files, *f)

@@ -12,7 +12,7 @@ import (
 
 // A cluster whose upgrade is held takes from a later backup whatever it can store as it was.
 
-// checkVersion refuses a restore that would bring stale markers or spared values too early. It changes nothing.
+// checkVersion refuses a restore that would bring wide slices, stale markers or spared values too early. It changes nothing.
 func (a *action) checkVersion(ctx context.Context, b *archive.Backup, req *stepRequest) error {
 	t := a.Control.Topology()
 	if t.Has(b.Version) {
@@ -21,6 +21,9 @@ func (a *action) checkVersion(ctx context.Context, b *archive.Backup, req *stepR
 	return a.eachPlan(ctx, b, req, func(p *plan) error {
 		if slices.ContainsFunc(p.image.Series, func(s archive.Series) bool { return series.IsStale(s.Name.Name) && p.wants(s.Name) }) {
 			return needs(t, cluster.Version7, "stale markers")
+		}
+		if p.image.HasWideSlices() {
+			return needs(t, cluster.Version7, "slices of several windows")
 		}
 		if len(p.spared) > 0 {
 			return needs(t, cluster.Version7, "values that outlast their expired points")

@@ -10,6 +10,6 @@ mutant store-hung-read backup/judge.go 'b.stop(errStoreStalled)' '' ./internal/s
 mutant store-resume backup/patient.go 'return fmt.Errorf("read %s: %w", b.key, err)' 'ended = true; return nil' ./internal/sim/promises -run OutageOfReads
 mutant backup-stalled node/backups.go 'n.Stuck() != nil || n.Store.ReadsStalled()' 'false' ./internal/sim/promises -run WithoutAStalledDisk
 mutant restore-room backup/restore.go 'err = a.checkRoom(ctx, puts)' '' ./internal/sim/promises -run WithoutRoomForItsBoards
-mutant backup-other-window backup/describe.go ' && f.InWindow(d.Control.Topology().SliceNanos)' '' ./internal/sim/promises -run ABulkWriteOutlastsARestore
+mutant backup-other-window backup/describe.go ' && f.InSpan(d.Control.Topology().SliceNanos)' '' ./internal/sim/promises -run ABulkWriteOutlastsARestore
 mutant lockout-check backup/lockout.go 'err = check()' '' ./internal/sim/promises -run AnOrderToFollow
 mutant lockout-watch backup/standby_follow.go 'watch.look(ctx, s)' '_ = watch' ./internal/sim/promises -run WhileItKeepsThemOut

@@ -44,11 +44,16 @@ func (m *Image) Encode() ([]byte, Group) {
 	return data, g
 }
 
-// needsVersion7 reports whether the image has stale markers, spared values or records of revoked tokens.
+// needsVersion7 reports whether the image has wide slices, stale markers, spared values or records of revoked tokens.
 func (m *Image) needsVersion7() bool {
 	hasMarkers := slices.ContainsFunc(m.Series, func(s Series) bool { return series.IsStale(s.Name.Name) })
 	hasRevocations := len(m.Registry) > int(registry.Grants) && slices.ContainsFunc(m.Registry[registry.Grants], registry.Item.IsRevocation)
-	return hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations
+	return m.HasWideSlices() || hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations
+}
+
+// HasWideSlices reports whether any file's span has several windows.
+func (m *Image) HasWideSlices() bool {
+	return slices.ContainsFunc(m.Files, func(f File) bool { return f.Ref.Span != 0 })
 }
 
 // Shape is the layout of the cluster that an image is from.
@@ -153,13 +158,17 @@ func (m *Image) soundFile(f *File, shape Shape) bool {
 		}
 		next = uint64(run.Series) + uint64(run.More) + 1
 	}
-	return len(f.Runs) > 0 && f.Ref.Size > 0 && f.Ref.ID.Group == shape.Group && (!f.Whole || f.InWindow(shape.SliceNanos))
+	return len(f.Runs) > 0 && f.Ref.Size > 0 && f.Ref.ID.Group == shape.Group && (!f.Whole || f.InSpan(shape.SliceNanos))
 }
 
-// InWindow reports whether all of a file's runs lie in its window, if windows have that length.
-func (f *File) InWindow(sliceNanos int64) bool {
+// InSpan reports whether all of a file's runs lie in its span, if windows have that length.
+func (f *File) InSpan(sliceNanos int64) bool {
+	span := f.Ref.SpanAt(f.Window)
+	if !slices.Contains([]uint8{0, 4, 16, cluster.WidestSpan}, f.Ref.Span) || span.Anchor() != f.Window {
+		return false
+	}
 	for _, run := range f.Runs {
-		if cluster.WindowOf(run.First, sliceNanos) != f.Window || cluster.WindowOf(run.Last, sliceNanos) != f.Window {
+		if !span.Has(cluster.WindowOf(run.First, sliceNanos)) || !span.Has(cluster.WindowOf(run.Last, sliceNanos)) {
 			return false
 		}
 	}

@@ -5,7 +5,7 @@ import "github.com/shardline/shardline/internal/model/cluster"
 
 //go:generate go tool msgp -file manifest.go -o manifest_gen.go -io=false -tests=false
 //msgp:vartuple RunInfo
-//msgp:vartuple Built Probe Hit Points MergeSeries Merge Grid TimeSet
+//msgp:vartuple Built Probe Hit Points MergeSeries Merge Clip Grid TimeSet
 //msgp:ignore Listing
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -110,7 +110,11 @@ type Merge struct {
 	FirstSeq  uint32        // of the new files, if the job has made some already; it needs Version7
 	Cuts      []uint32      // ascending; the series from each on get files of their own
 	Own       bool          // each holder merges its own copies, and sends nothing; it needs Version7
+	Clip      *Clip         // if set, it leaves the other points to the job's other merges; it needs Version7
 }
+
+// Clip is the times from First to Last.
+type Clip struct{ First, Last int64 }
 
 // Into returns the span of the new files.
 func (m *Merge) Into() cluster.Span { return (&cluster.FileRef{Span: m.Span}).SpanAt(m.Window) }

@@ -33,8 +33,11 @@ type FileRef struct {
 	Span     uint8   // the length of a slice's span, or zero if that is one window; it needs Version7
 }
 
+// Windows returns the length of a file's span.
+func (r *FileRef) Windows() int64 { return max(1, int64(r.Span)) }
+
 // SpanAt returns the span of a file that is listed under a window, which is the span's anchor.
-func (r *FileRef) SpanAt(window int64) Span { return SpanAround(window, max(1, int64(r.Span))) }
+func (r *FileRef) SpanAt(window int64) Span { return SpanAround(window, r.Windows()) }
 
 // Stage says whether a file has yet to be rewritten for its own sake.
 type Stage uint8

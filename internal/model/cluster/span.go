@@ -1,6 +1,9 @@
 package cluster
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
 
 //msgp:ignore Span
 
@@ -40,6 +43,18 @@ func (s Span) Last() int64 { return s.First + s.Length - 1 }
 
 // Has reports whether a window lies in the span.
 func (s Span) Has(window int64) bool { return s.First <= window && window <= s.Last() }
+
+// Times returns the first and the last time in a span that has any.
+func (s Span) Times(sliceNanos int64) (first, last int64) {
+	first, last = math.MinInt64, math.MaxInt64
+	if s.First > WindowOf(first, sliceNanos) {
+		first = s.First * sliceNanos
+	}
+	if s.Last() < WindowOf(last, sliceNanos) {
+		last = (s.Last()+1)*sliceNanos - 1
+	}
+	return first, last
+}
 
 // Anchor returns the window that chooses the span's holders. Stored data depends on this function.
 //

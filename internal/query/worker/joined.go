@@ -39,17 +39,24 @@ func (s *storedRuns) join(view *home.View, i int) joinedRun {
 	if s.window == 0 {
 		return joinedRun{}
 	}
-	from, to, ok := sides.SeasonAround(runs[0].First, s.window)
-	if !ok || i > 0 && view.Runs[i-1].First >= from {
+	seasonOf := func(run int) int64 {
+		window := cluster.WindowOf(view.Runs[run].First, s.window)
+		return sides.SeasonOf(view.Runs[run].File.SpanAt(window).First, s.window)
+	}
+	season, to := seasonOf(i), int64(math.MaxInt64)
+	if _, _, ok := sides.SeasonAround(runs[0].First, s.window); !ok || i > 0 && seasonOf(i-1) == season {
 		return joinedRun{}
 	}
 	if k, _ := slices.BinarySearch(view.T, runs[0].First); k < len(view.T) {
-		to = min(to, view.T[k]-1)
+		to = view.T[k] - 1
 	}
 	var sum sides.Join
 	rule, last := s.sides.Rule(), int64(math.MinInt64)
 	s.joins = s.joins[:0]
-	for k := 0; k < len(runs) && runs[k].Last <= to && runs[k].File.Offloaded() && view.Hidden.In(runs[k].File.ID) == nil; k++ {
+	for k := range runs {
+		if seasonOf(i+k) != season || runs[k].Last > to || !runs[k].File.Offloaded() || view.Hidden.In(runs[k].File.ID) != nil {
+			break
+		}
 		sum.Add(runs[k].File, runs[k].Count)
 		if last = max(last, runs[k].Last); k+1 == len(runs) || runs[k+1].First > last {
 			s.joins = append(s.joins, joinedRun{sum.Name(rule), k + 1, runs[0].First, last})

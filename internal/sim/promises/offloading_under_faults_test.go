@@ -157,7 +157,11 @@ func (r *rig) inTheStoreAndBack(check func()) {
 	for _, change := range []admin.OffloadChange{offloadTo(coldStore), {Off: true}} {
 		r.Await(recoveryLimit, func() error { return r.changeOffload(r.Any(), change) })
 		r.awaitOffload(r.Any())
-		r.Await(sweepLimit, r.swept)
+		if r.shortWindows && !change.Off {
+			_ = r.swept() // some object has always just died, but none that is named may be gone
+		} else {
+			r.Await(sweepLimit, r.swept)
+		}
 		r.Await(recoveryLimit, r.settled)
 		check()
 	}

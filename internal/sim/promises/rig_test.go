@@ -50,6 +50,8 @@ type rig struct {
 	lines      writeLines
 	launches   map[cluster.NodeID]*launch     // nil unless the shape has addresses
 	wrapNet    func(*sim.Machine) rpc.Network // of the processes that start from now on
+
+	shortWindows bool // so that some slice is merged or expires every few seconds
 }
 
 // shape is a cluster's size. The history takes so many windows. Files are tiny, unless it gives their points.
@@ -91,6 +93,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		if seed&shuffling != 0 {
 			size.groups, size.placeBy, f.Moments = max(size.groups, 2+int(seed%5)), []string{"", "turbine"}[rand.IntN(2)], roundMoments
 		}
+		if seed&spanning != 0 {
+			size = r.withSpans(size, seed)
+		}
 		r.homeTuning.FilePoints = max(r.homeTuning.FilePoints, size.filePoints)
 		r.homeTuning.FloorDelay = max(r.homeTuning.FloorDelay, size.floorDelay)
 		r.homeTuning.HubParts = size.hubParts
@@ -122,6 +127,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		r.Await(5*time.Second, r.ready)
 		if seed&growing != 0 {
 			w.Main().Go(r.growInSpurts)
+		}
+		if seed&spanning != 0 {
+			w.Main().Go(func() { r.watchSpans(size.release) })
 		}
 		if seed&shuffling != 0 {
 			w.Main().Go(r.shuffleDevices)

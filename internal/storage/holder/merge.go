@@ -181,7 +181,7 @@ func (m *merger) findRuns(series *manifest.MergeSeries) error {
 // keepsWhole reports whether a series' only run loses no point, and fits in a file.
 func (m *merger) keepsWhole(series *manifest.MergeSeries) bool {
 	first, _ := m.runs[0].Span()
-	return first >= series.KeepFrom && len(m.holes[0]) == 0 && m.runs[0].Len() <= 2*m.MaxPoints
+	return m.Clip == nil && first >= series.KeepFrom && len(m.holes[0]) == 0 && m.runs[0].Len() <= 2*m.MaxPoints
 }
 
 func (m *merger) copy(ctx context.Context, series *manifest.MergeSeries) error {
@@ -192,7 +192,14 @@ func (m *merger) copy(ctx context.Context, series *manifest.MergeSeries) error {
 }
 
 func (m *merger) recode(ctx context.Context, series *manifest.MergeSeries) error {
-	m.part.ResetCut(m.runs, m.holes, nil, nil, series.KeepFrom, math.MaxInt64)
+	first, last := series.KeepFrom, int64(math.MaxInt64)
+	if m.Clip != nil {
+		first, last = max(first, m.Clip.First), m.Clip.Last
+	}
+	if first > last {
+		return nil
+	}
+	m.part.ResetCut(m.runs, m.holes, nil, nil, first, last)
 	if len(m.runs) > 0 && m.runs[0].IsText() {
 		return m.recodeText(ctx, series.Series)
 	}

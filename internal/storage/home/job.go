@@ -105,10 +105,11 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
 		Holders: func(span cluster.Span) []cluster.NodeID { return r.holdersFor(job, span) },
 	})
+	spans := r.state.NewSpanFinder(l.SliceNanos)
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {
 			window, n := state.FirstWindow(t, l.SliceNanos)
-			span := cluster.OneWindow(window)
+			span := spans.Of(col.Series, window)
 			before, _ := slices.BinarySearch(t[:n], present)
 			var err error
 			switch n = cmp.Or(before, n); {

@@ -37,7 +37,7 @@ func (r *rig) wantTextAfter(device string, spans ...[2]int64) {
 
 func TestAFieldMeansItsTextOnceItsLastNumberIsGone(t *testing.T) {
 	t.Run("shelved", func(t *testing.T) {
-		onOneNode(t, func(r *rig) {
+		onTunedNode(t, smallManifests, func(r *rig) {
 			lines := r.scatteredHistory(100, 200)
 			first := slices.MinFunc(lines, func(a, b line) int { return cmp.Compare(a.t, b.t) })
 			lines[slices.Index(lines, first)].fields = 2

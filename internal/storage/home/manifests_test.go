@@ -13,6 +13,9 @@ import (
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
+// smallManifests are written even for the few runs that spans leave of a sparse history.
+var smallManifests = home.Tuning{ManifestBytes: 4 << 10}
+
 // shelved stores history that goes into manifests.
 func (r *rig) shelved(devices, weeks int) []line {
 	lines := r.scatteredHistory(devices, weeks)
@@ -27,7 +30,7 @@ func (r *rig) files(suffix string) []string {
 }
 
 func TestShelvedPointsAreFoundAgainByWrites(t *testing.T) {
-	onOneNode(t, func(r *rig) {
+	onTunedNode(t, smallManifests, func(r *rig) {
 		lines := r.shelved(100, 200)
 		r.store(lines...)
 		r.must(r.Leaders.Seal(context.Background()))
@@ -36,7 +39,7 @@ func TestShelvedPointsAreFoundAgainByWrites(t *testing.T) {
 }
 
 func TestRecentChartsAndLiveWritesReadNoManifest(t *testing.T) {
-	onOneNode(t, func(r *rig) {
+	onTunedNode(t, smallManifests, func(r *rig) {
 		r.shelved(100, 200)
 		before := r.metric("shardline_manifest_reads_total")
 		r.store(line{"own1", 1, r.now()})
@@ -55,7 +58,7 @@ func TestShelvedPointsLeaveTheDiskWithTheirSeries(t *testing.T) {
 		"delete": func(r *rig) { r.delete(chart.Deletion{Selectors: []string{""}}) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			onOneNode(t, func(r *rig) {
+			onTunedNode(t, smallManifests, func(r *rig) {
 				r.shelved(100, 200)
 				remove(r)
 				r.process.Sleep(time.Hour)
@@ -68,7 +71,7 @@ func TestShelvedPointsLeaveTheDiskWithTheirSeries(t *testing.T) {
 
 // The slices have their own runs too.
 func TestALostManifestIsWrittenAgain(t *testing.T) {
-	onOneNode(t, func(r *rig) {
+	onTunedNode(t, smallManifests, func(r *rig) {
 		r.shelved(100, 200)
 		lost, first := r.files(".manifest"), r.Store.Held(0, cluster.ManifestFile)[0]
 		for _, path := range lost {
@@ -86,8 +89,8 @@ func TestALostManifestIsWrittenAgain(t *testing.T) {
 
 // No snapshot needs a manifest that has been replaced, so the node does not wait for the floor to pass it.
 func TestANodeIsSoonReadyAfterLosingItsManifests(t *testing.T) {
-	onTunedNode(t, home.Tuning{ManifestBytes: 4 << 10}, func(r *rig) {
-		r.shelved(100, 200)
+	onTunedNode(t, home.Tuning{ManifestBytes: 4}, func(r *rig) {
+		r.shelved(8, 2500)
 		lost := r.files(".manifest")
 		r.require(len(lost) > 40, "%d manifests take too few jobs to write again", len(lost))
 		for _, path := range lost {

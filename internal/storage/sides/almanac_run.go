@@ -46,10 +46,10 @@ func seasonsOf(group cluster.GroupID, files []state.FileInfo, t *cluster.Topolog
 	}
 	all := map[int64]*season{}
 	for _, f := range files {
-		if !f.Live || !f.Ref.Offloaded() && !t.Offloads(f.Window, now) {
+		if !f.Live || !f.Ref.Offloaded() && !t.Offloads(f.Span().Last(), now) {
 			continue
 		}
-		number := SeasonOf(f.Window, t.SliceNanos)
+		number := SeasonOf(f.Span().First, t.SliceNanos)
 		s := all[number]
 		if s == nil {
 			s = &season{name: name{group: group, almanac: true, era: number}}

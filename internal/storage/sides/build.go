@@ -102,7 +102,7 @@ func Build(f *slice.File, ref *cluster.FileRef, builder *levels.Builder, step fu
 		points int64
 	)
 	emit := func(l levels.Level, page int64, data []byte) {
-		if !unwanted(ref).has(l) && (!isThinned(sourceOf(ref)) || points >= builder.Rule.FewestThinned(l, builder.Window)) {
+		if !unwanted(ref).has(l) && (!isThinned(sourceOf(ref)) || points >= builder.Rule.FewestThinned(l, builder.Window*ref.Windows())) {
 			piles[l].add(side.Key{Section: uint8(l), Series: series, Page: page}, 0, data)
 		}
 	}

@@ -22,14 +22,14 @@ var errLevelGone = errors.New("a level of the slice is no longer on this node")
 // composition is a file in the making, whose pages come from others.
 type composition struct {
 	*Store
-	sources []side.Source
-	thins   bool    // its one source
-	from    []*file // for each source, at the level in hand
-	inputs  []*file // those, each once
-	step    func() error
-	session *paged.Session
-	scanner side.Scanner
-	pile    pile
+	sources  []side.Source
+	thinsFor int64   // if not zero, it thins one slice, whose span lasts so long
+	from     []*file // for each source, at the level in hand
+	inputs   []*file // those, each once
+	step     func() error
+	session  *paged.Session
+	scanner  side.Scanner
+	pile     pile
 }
 
 // compose writes a file with the levels of some sorted sources, from whichever of the group's files have them.
@@ -98,8 +98,8 @@ func (c *composition) copyLevel(w *side.Writer, level levels.Level) error {
 		}
 		first, batch = last+1, max(1, min(2*batch, batch*batchBytes/uint64(len(c.pile.data)+1)))
 		slices.SortStableFunc(c.pile.pages, func(a, b page) int { return side.CompareKeys(a.Key, b.Key) })
-		if c.thins && level.Kind() != levels.Sums { // of which the usual rule leaves few
-			c.pile.keepLong(level, c.cfg.Rule.FewestThinned(level, c.cfg.Topology().SliceNanos))
+		if c.thinsFor != 0 && level.Kind() != levels.Sums { // of which the usual rule leaves few
+			c.pile.keepLong(level, c.cfg.Rule.FewestThinned(level, c.thinsFor))
 		}
 		c.pile.moveTo(w)
 	}

@@ -12,7 +12,7 @@ import (
 // season's offloaded slices. A joined run is named after those slices' checksums. A chart finds it only if the series
 // has those very runs at its snapshot, so an almanac that is out of date gives no wrong answer.
 
-// SeasonOf returns the season of a window.
+// SeasonOf returns the season of a window. A slice belongs to the season in which its span begins, and may outlast it.
 func SeasonOf(window, sliceNanos int64) int64 {
 	return cluster.WindowOf(window, seasonWindows(sliceNanos))
 }
@@ -29,17 +29,17 @@ func SeasonAround(t, sliceNanos int64) (first, last int64, ok bool) {
 
 // Join adds up the runs of a joined run, in any order.
 type Join struct {
-	sum          uint64
-	runs, points int64
+	sum             uint64
+	windows, points int64
 }
 
 // Add adds a run of so many points.
 func (j *Join) Add(in *cluster.FileRef, points int64) {
-	j.sum, j.runs, j.points = j.sum+in.Checksum, j.runs+1, j.points+points
+	j.sum, j.windows, j.points = j.sum+in.Checksum, j.windows+in.Windows(), j.points+points
 }
 
-// dense reports whether the runs are, on average. Their slices are then not thinned.
-func (j *Join) dense(rule levels.Rule) bool { return rule.Dense(j.points / max(1, j.runs)) }
+// dense reports whether the runs are, on average over their windows. Their slices are then not thinned.
+func (j *Join) dense(rule levels.Rule) bool { return rule.Dense(j.points / max(1, j.windows)) }
 
 // Name is never zero. Dense series have other names than the rest, as an almanac may leave them out.
 func (j *Join) Name(rule levels.Rule) uint64 {

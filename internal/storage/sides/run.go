@@ -192,7 +192,7 @@ func (k *keeper) follow() (changed bool) {
 	k.manifest, k.wanted = manifest, k.wanted[:0]
 	listed := make(map[side.Source]bool, len(manifest.Files))
 	for _, f := range manifest.Files {
-		if f.Ref.Offloaded() && !k.cfg.Rule.Dense(f.LongestRun) {
+		if f.Ref.Offloaded() && !k.cfg.Rule.Dense(f.LongestRun/f.Ref.Windows()) {
 			f.Ref = thinned(f.Ref)
 		}
 		if !listed[sourceOf(f.Ref)] && f.Live && f.LongestRun >= k.cfg.Rule.LeastPoints() {

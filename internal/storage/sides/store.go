@@ -136,7 +136,7 @@ func (s *Store) Fewest(ref *cluster.FileRef, level levels.Level) int64 {
 	case f == nil:
 		return math.MaxInt64
 	case source != sourceOf(ref):
-		return s.cfg.Rule.FewestThinned(level, s.cfg.Topology().SliceNanos)
+		return s.cfg.Rule.FewestThinned(level, s.cfg.Topology().SliceNanos*ref.Windows())
 	}
 	return 0
 }

@@ -76,12 +76,7 @@ type LiveFile struct {
 func (s *State) LiveFiles(span cluster.Span) (live []*LiveFile, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	add := func(f *file, waste Waste) {
-		live = append(live, &LiveFile{
-			FileInfo: f.info(), Waste: waste, First: f.first, Ahead: s.isAhead(f.first),
-			Series: int64(f.series), FirstSeries: f.firstSeries, LastSeries: f.lastSeries, file: f,
-		})
-	}
+	add := func(f *file, waste Waste) { live = append(live, s.liveFile(f, waste)) }
 	rd := s.newReading(s.Applied, new(Selection))
 	for _, f := range s.manifest.slicesIn(span) {
 		switch {
@@ -94,6 +89,13 @@ func (s *State) LiveFiles(span cluster.Span) (live []*LiveFile, _ error) {
 	}
 	slices.SortFunc(live, func(a, b *LiveFile) int { return cluster.CompareFileIDs(a.Ref.ID, b.Ref.ID) })
 	return live, nil
+}
+
+func (s *State) liveFile(f *file, waste Waste) *LiveFile {
+	return &LiveFile{
+		FileInfo: f.info(), Waste: waste, First: f.first, Ahead: s.isAhead(f.first),
+		Series: int64(f.series), FirstSeries: f.firstSeries, LastSeries: f.lastSeries, file: f,
+	}
 }
 
 // vet is wasteOf, and notes a shelved slice that turns out to have no erased points.

@@ -29,6 +29,8 @@ type task struct {
 	cuts []uint32
 	// through is the newest layer that it or the jobs which follow from it will take, if that is none of its own.
 	through uint64
+	// respan is set if it takes series to other spans.
+	respan *spanPlan
 }
 
 func (t *task) readsStore() bool {

@@ -43,6 +43,7 @@ type Scheduler struct {
 	// The last is for tasks that read offloaded slices, so that a slow store holds up no other.
 	lanes  [5]lane
 	purges purges
+	spans  spans
 
 	lookAt     time.Duration // when to look again for files that lack something
 	seen, aged uint64        // the log index at the last look, and at the one before
@@ -71,7 +72,8 @@ func (s *Scheduler) Due() bool {
 		s.collect(&s.lanes[i])
 	}
 	s.observe()
-	return slices.ContainsFunc(s.windows, func(w *window) bool {
+	s.observeSpans()
+	return s.spansDue() || slices.ContainsFunc(s.windows, func(w *window) bool {
 		return w.planDue(s.Runtime.Now()) || slices.ContainsFunc(w.waiting, func(t *task) bool { return s.laneFor(w, t) != nil })
 	})
 }
@@ -84,6 +86,7 @@ func (s *Scheduler) Dispatch(ctx context.Context) {
 	}
 	var offers []offer
 	until := s.Runtime.Now() + planTime
+	s.readClues()
 	for _, w := range slices.Backward(s.windows) { // the latest is charted most
 		if now := s.Runtime.Now(); w.planDue(now) && now < until {
 			s.plan(w)
@@ -106,10 +109,14 @@ func (s *Scheduler) Dispatch(ctx context.Context) {
 			s.start(ctx, l, o.window, o.task)
 		}
 	}
+	s.dispatchSpans(ctx, until)
 }
 
 // laneFor returns nil if a task must wait.
 func (s *Scheduler) laneFor(w *window, t *task) *lane {
+	if s.clashes(t) {
+		return nil
+	}
 	prompt, unhurried := s.lanes[:1], s.lanes[1:4]
 	if t.readsStore() {
 		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id.Anchor()), space.Tight) != nil { // its files take space until they are offloaded too
@@ -186,20 +193,33 @@ func (s *Scheduler) start(ctx context.Context, l *lane, w *window, t *task) {
 }
 
 func (s *Scheduler) run(ctx context.Context, t *task, unhurried bool) error {
-	m, err := s.state.MergeOf(t.files)
+	merges, err := s.mergesOf(t)
 	if err != nil {
 		return err
 	}
-	m.Sift, m.Long, m.Gainless = t.tiers, unhurried, !t.frees
+	for _, m := range merges {
+		m.Sift, m.Long, m.Gainless = t.tiers, unhurried, !t.frees
+		if unhurried && s.idle() && !s.loading() {
+			m.Cores = s.Cores / 2 // the others are for live writes
+		}
+	}
+	return s.merge(ctx, merges, pointsOf(t.files))
+}
+
+func (s *Scheduler) mergesOf(t *task) ([]*manifest.Merge, error) {
+	if t.respan != nil {
+		return t.respan.merges(s.state)
+	}
+	m, err := s.state.MergeOf(t.files)
+	if err != nil {
+		return nil, err
+	}
 	m.Own = s.Layout().Has(cluster.Version7) && t.isCheap()
 	m.Cuts = t.allCuts(int64(s.FilePoints))
 	if len(t.cuts) > 0 {
 		m.Cut = t.cuts[0]
 	}
-	if unhurried && s.idle() && !s.loading() {
-		m.Cores = s.Cores / 2 // the others are for live writes
-	}
-	return s.merge(ctx, []*manifest.Merge{m}, pointsOf(t.files))
+	return []*manifest.Merge{m}, nil
 }
 
 // collect frees a lane whose task has ended.
@@ -224,10 +244,10 @@ func (s *Scheduler) collect(l *lane) {
 	l.backoff = 0
 }
 
-// UnfinishedBytes returns the size of the files that are due to be rewritten for their own sake.
+// UnfinishedBytes returns the size of the files that are due to be rewritten for their own sake, or merged into other spans.
 func (s *Scheduler) UnfinishedBytes() (bytes int64) {
 	for _, f := range s.state.Files() {
-		if lacks(&f, f.Window == s.written.Load()) {
+		if lacks(&f, f.Window == s.written.Load()) || f.Live && s.mayRespan(f.Ref.ID) {
 			bytes += f.Ref.Size
 		}
 	}

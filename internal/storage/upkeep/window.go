@@ -88,8 +88,9 @@ func (s *Scheduler) plan(w *window) {
 		}
 	}
 	newest := w.id == cluster.OneWindow(s.newest)
+	waits := s.awaitsSurvey(w)
 	p := policy{
-		filePoints: int64(s.FilePoints), quiet: w.quiet, written: newest && !w.quiet, mayFinish: w.quiet || newest,
+		filePoints: int64(s.FilePoints), quiet: w.quiet && !waits, written: newest && !w.quiet, mayFinish: (w.quiet || newest) && !waits,
 		aged: s.aged, clock: clockOf(s.group, s.Layout().SliceNanos),
 	}
 	lately := s.Runtime.Wall().UnixNano() - p.clock.lengths[0]
@@ -98,7 +99,7 @@ func (s *Scheduler) plan(w *window) {
 	for _, t := range w.waiting {
 		t.frees = slices.ContainsFunc(files, wasteful)
 	}
-	if w.quiet && !w.lacking && len(w.waiting)+len(w.running) == 0 {
+	if p.quiet && !w.lacking && len(w.waiting)+len(w.running) == 0 {
 		s.state.Settle(w.id, w.version)
 	}
 }
