@@ -35,6 +35,11 @@ func (n *Numberer) AddPacked(id uint32, as series.Type, first int64, times, valu
 	n.Data, n.first = append(packed.AppendRebased(n.appendTag(id, as, true), times, first, n.first), values...), first
 }
 
+// AddPoints appends a column of under a block of ascending times.
+func (n *Numberer) AddPoints(id uint32, as series.Type, t []int64, v []float64) {
+	n.Data, n.first = packed.AppendValues(packed.AppendTimes(n.appendTag(id, as, true), t, n.first), v), t[0]
+}
+
 func (n *Numberer) appendTag(id uint32, as series.Type, newTimes bool) []byte {
 	tag := vector.Zigzag(int64(id)-int64(n.previous)) << flagBits
 	if n.previous = id; newTimes {

@@ -25,6 +25,8 @@ type splitter struct {
 	lastStrip, nextStrip     []uint32 // the strips of each name, on the device at hand
 	heads                    []uint32 // the first strip of each column of that device
 
+	byName nameOrder
+
 	order []timedIndex // the column at hand
 	t     []int64
 	v     []float64
@@ -53,6 +55,7 @@ func (b *Builder) Split(groups int) []Part { return b.SplitBy(cluster.ByHash(gro
 func (b *Builder) SplitBy(homes cluster.Homes) []Part {
 	homes = homes.OfParts()
 	s, groups := &b.splitter, homes.Count
+	s.byName.rank = s.byName.rank[:0]
 	s.firstRow, s.nextRow = filled(s.firstRow, b.devices.len()), filled(s.nextRow, len(b.rows))
 	for r := len(b.rows) - 1; r >= 0; r-- {
 		d := b.rows[r].device
@@ -157,6 +160,7 @@ func (b *Builder) linkColumns(device uint32) []uint32 {
 		b.mixTypes(heads)
 		return b.linkColumns(device)
 	}
+	b.orderColumns(heads)
 	return heads
 }
 

@@ -54,7 +54,7 @@ func ReadPoints(t []int64, v []float64, times, values []byte, base int64) (n int
 
 // LoneValue returns the first value of a sound block.
 func LoneValue(block []byte) float64 {
-	switch k := kind(block[0] & lastKind); k {
+	switch k := Kind(block[0] & lastKind); k {
 	case double:
 		return math.Float64frombits(binary.LittleEndian.Uint64(block[1:]))
 	case single:

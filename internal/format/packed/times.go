@@ -40,6 +40,12 @@ func (u Unit) Fit(t int64) Unit {
 	return u
 }
 
+// Divide is Count for a time that should be whole in the unit, and reports whether it is.
+func (u Unit) Divide(t int64) (count int64, whole bool) {
+	d := &divisors[u&3]
+	return d.count(t), u == 0 || d.divides(t)
+}
+
 // divisor divides by a unit in a few instructions, if that leaves nothing over. A unit is a power of two times an odd
 // number, and an odd number has an inverse modulo 2^64.
 type divisor struct {

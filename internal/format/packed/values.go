@@ -8,11 +8,11 @@ import (
 	"github.com/shardline/shardline/internal/base/vector"
 )
 
-// kind says how integers stand for values. From decimal on, k stands for the float64 nearest k/10^(kind-decimal).
-type kind byte
+// Kind says how integers stand for values. From decimal on, k stands for the float64 nearest k/10^(kind-decimal).
+type Kind byte
 
 const (
-	double kind = iota // the bits of a float64
+	double Kind = iota // the bits of a float64
 	single             // of a float32
 	decimal
 	lastKind = 15
@@ -27,10 +27,10 @@ const (
 	maxInteger = 0x1p46
 )
 
-func (k kind) rounded(v float64) float64 { return float64(v*scales[k&lastKind]) + rounder - rounder }
+func (k Kind) rounded(v float64) float64 { return float64(v*scales[k&lastKind]) + rounder - rounder }
 
 // kindOf returns a kind that gives back every value bit for bit.
-func kindOf(values []float64) kind {
+func kindOf(values []float64) Kind {
 	other, last, sizeBits := single, decimal+2, uint64(0) // a longer decimal is rarely a float32, and no shorter than one
 	for _, v := range values {
 		if float64(float32(v)) != v {
@@ -53,7 +53,7 @@ func kindOf(values []float64) kind {
 	return other
 }
 
-func (k kind) integer(v float64) int64 {
+func (k Kind) integer(v float64) int64 {
 	switch k {
 	case double:
 		return int64(math.Float64bits(v))
@@ -73,7 +73,7 @@ func AppendValues(dst []byte, v []float64) []byte {
 }
 
 // toIntegers fills dst, and returns the kind. In a full block it first tries that of a few values, which is far quicker.
-func toIntegers(dst []int64, values []float64) kind {
+func toIntegers(dst []int64, values []float64) Kind {
 	if len(values) == BlockLen {
 		if k := kindOf(values[:8]); k >= decimal && vector.Decimals(dst, values, scales[k&lastKind], maxInteger, false) == BlockLen {
 			return k
@@ -130,7 +130,7 @@ func appendBlock(dst []byte, values []float64) []byte {
 }
 
 // shortDecimal is kindOf for the usual lone value, which has up to three decimals. For any other it returns double.
-func shortDecimal(v float64) (kind, int64) {
+func shortDecimal(v float64) (Kind, int64) {
 	k := decimal + 3
 	integer := k.rounded(v)
 	if math.Float64bits(integer/1e3) != math.Float64bits(v) || !(math.Abs(integer) < maxInteger) { // or NaN
@@ -149,7 +149,7 @@ func shortDecimal(v float64) (kind, int64) {
 	if thousandth*1000 == n {
 		short, zeros = thousandth, 3
 	}
-	return k - kind(zeros), short
+	return k - Kind(zeros), short
 }
 
 // ValuesSize returns the size of the block of n values that src begins with, or zero if it is cut short.
@@ -159,7 +159,7 @@ func ValuesSize(src []byte, n int) int {
 	}
 	ends := ^binary.LittleEndian.Uint64(src[1:]) & 0x8080808080808080
 	size := 2 + bits.TrailingZeros64(ends)/8
-	switch k := kind(src[0] & lastKind); {
+	switch k := Kind(src[0] & lastKind); {
 	case k < decimal:
 		size = 1 + 8>>k
 	case ends == 0:
@@ -178,7 +178,7 @@ func LoneSize(src []byte) int {
 		return 0
 	}
 	size := 2 + bits.TrailingZeros64(^binary.LittleEndian.Uint64(src[1:])&0x8080808080808080)>>3
-	if k := kind(src[0] & lastKind); k < decimal {
+	if k := Kind(src[0] & lastKind); k < decimal {
 		size = 1 + 8>>k
 	}
 	if size > 1+8 {
@@ -208,7 +208,7 @@ func ReadValues(dst []float64, src []byte, n int) []float64 {
 
 // ReadBlock fills v from one block, which ValuesSize must have accepted, and returns its size.
 func ReadBlock(v []float64, src []byte) (size int) {
-	k, width := kind(src[0]&lastKind), widthOf(src[0]>>4)
+	k, width := Kind(src[0]&lastKind), widthOf(src[0]>>4)
 	w := int(width)
 	switch k {
 	case double:

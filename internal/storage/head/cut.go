@@ -53,8 +53,9 @@ func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) {
 	rows := h.rows.near(math.MinInt64, math.MaxInt64)
 	warm(rows, h.place())
 	for i := range rows { // Cut has added the head's own
-		if r := &rows[i]; r.index <= c.upTo && r.entry(h.place()) != 0 {
-			c.fragments.add(r.first, arrival{r.last, r.index, r.count(r.entry(h.place()))})
+		r := &rows[i]
+		if n := r.count(h.place()); r.index <= c.upTo && n > 0 {
+			c.fragments.add(r.first, arrival{r.last, r.index, n})
 		}
 	}
 	fragments := c.fragments.sorted()

@@ -20,37 +20,62 @@ func (hw *Writer) gather(h *Head) (bytes int) {
 	if !h.inRows() {
 		return 0
 	}
-	all := hw.gathered[:0]
+	var block Block
+	all, t, repacked := hw.gathered[:0], hw.t[:0], hw.repacked[:0]
 	for w := h.tour(math.MinInt64, math.MaxInt64, math.MaxUint64); w.next(); {
-		all = append(all, fragment{w.index, w.times, w.values[:packed.ValuesSize(w.values, w.times.N)]})
+		f, from := fragment{index: w.index, times: places{from: int32(len(t))}}, len(repacked)
+		t = append(t, w.readTimes(&block)...)
+		if f.times.to = int32(len(t)); w.coded == nil {
+			f.values = w.values[:packed.ValuesSize(w.values, w.times.N)]
+		} else {
+			repacked = packed.AppendValues(repacked, w.readValues(&block))
+			f.values = repacked[from:]
+		}
+		all = append(all, f)
 	}
 	slices.SortStableFunc(all, func(a, b fragment) int { return cmp.Compare(a.index, b.index) })
 	bytes, *h = -len(h.data), Head{rows: h.rows, tag: h.tag & placeMask}
-	for i := range all {
-		hw.t = all[i].times.Append(hw.t[:0])
-		bytes += hw.AddPacked(h, hw.t, nil, all[i].values, all[i].index)
+	for _, f := range all {
+		bytes += hw.AddPacked(h, t[f.times.from:f.times.to], nil, f.values, f.index)
 	}
 	clear(all)
-	hw.gathered = all
+	hw.gathered, hw.t, hw.repacked = all, t, repacked
 	return bytes - h.rows.vacate(h.place())
 }
 
 type fragment struct {
 	index  uint64
-	times  packed.Times
+	times  places
 	values []byte
 }
 
-// vacate takes a place's fragments off the directories, and returns the bytes of the rows that had no others.
+// vacate takes a place's fragments out of the rows, and returns the bytes that go with the rows that had no others.
 func (rs *Rows) vacate(place int) (bytes int) {
+	var (
+		buffer  [16]*reference
+		emptied bool
+	)
+	used := buffer[:0]
 	for i := range rs.list {
-		if r := &rs.list[i]; r.entry(place) != 0 {
-			clear(r.data()[entryBytes*place:][:entryBytes])
-			if r.fragments--; r.fragments == 0 {
-				bytes += r.Bytes()
-			}
+		r := &rs.list[i]
+		if !r.Has(place) {
+			continue
 		}
+		if r.ref == nil {
+			clear(r.data()[entryBytes*place:][:entryBytes])
+		} else if len(used) == 0 || used[len(used)-1] != r.ref {
+			used = append(used, r.ref)
+		}
+		r.fragments--
+		emptied = emptied || r.fragments == 0
 	}
+	for _, ref := range used {
+		ref.erase(place)
+	}
+	if !emptied {
+		return 0
+	}
+	bytes = rs.Bytes()
 	rs.list = slices.DeleteFunc(rs.list, func(r Row) bool { return r.fragments == 0 })
-	return bytes
+	return bytes - rs.Bytes()
 }

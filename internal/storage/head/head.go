@@ -47,7 +47,7 @@ func (h *Head) setShape(shape uint64) { h.tag = shape<<placeBits | h.tag&placeMa
 
 // Empty reports whether it has no point.
 func (h *Head) Empty() bool {
-	return len(h.data) == 0 && (h.rows == nil || !slices.ContainsFunc(h.rows.list, func(r Row) bool { return r.entry(h.place()) != 0 }))
+	return len(h.data) == 0 && (h.rows == nil || !slices.ContainsFunc(h.rows.list, func(r Row) bool { return r.Has(h.place()) }))
 }
 
 // Own returns the fragments that are not in rows, which are valid until the head changes.
@@ -62,21 +62,21 @@ func (h *Head) Last() int64 {
 	if h.rows == nil {
 		return last
 	}
-	var times packed.Times
+	w := h.tour(math.MinInt64, math.MaxInt64, math.MaxUint64)
 	for i := len(h.rows.list) - 1; i >= 0; i-- {
 		r := &h.rows.list[i]
 		if r.first < last && uint64(last-r.first) >= h.rows.widest {
 			break
 		}
-		if entry := r.entry(h.place()); entry != 0 {
-			r.open(entry, &times)
-			last = max(last, times.Last())
+		if r.Has(h.place()) {
+			w.enter(r)
+			last = max(last, w.lastTime)
 		}
 	}
 	return last
 }
 
-// HasFrom reports whether it has a point at t or later. As a rule one row's directory tells.
+// HasFrom reports whether it has a point at t or later. As a rule one row's counts tell.
 func (h *Head) HasFrom(t int64) bool {
 	if len(h.data) > 0 && h.last >= t {
 		return true
@@ -225,8 +225,7 @@ func (h *Head) Holds(first, last int64, after, upTo uint64) bool {
 		if w.times.First >= first {
 			return true
 		}
-		var block [packed.BlockLen]int64
-		t := w.times.Append(block[:0])
+		t := w.readTimes(new(Block))
 		if i, _ := slices.BinarySearch(t, first); i < len(t) && t[i] <= last {
 			return true
 		}
@@ -243,29 +242,6 @@ func (h *Head) AppendStored(found []Point, times []int64) []Point {
 	return inOrder(w.search(found, times))
 }
 
-// search appends the points of the tour's fragments at any of the ascending times.
-func (w *tour) search(found []Point, times []int64) []Point {
-	var (
-		tBlock [packed.BlockLen]int64
-		vBlock [packed.BlockLen]float64
-	)
-	for w.next() {
-		rest, v := times, vBlock[:0]
-		for i, t := range w.times.Append(tBlock[:0]) {
-			skip, ok := slices.BinarySearch(rest, t)
-			rest = rest[skip:]
-			if !ok {
-				continue
-			}
-			if len(v) == 0 {
-				v = packed.ReadValues(v, w.values, w.times.N)
-			}
-			found = append(found, Point{t, v[i]})
-		}
-	}
-	return found
-}
-
 // Writer adds points to heads, and gives them their shapes.
 type Writer struct {
 	shapes uint64 // given out so far
@@ -277,6 +253,7 @@ type Writer struct {
 	v      []float64
 
 	gathered []fragment
+	repacked []byte // the values of those that were coded
 }
 
 // Shed lets go of the memory that a large write has left.

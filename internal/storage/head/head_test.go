@@ -79,7 +79,7 @@ func checkSelection(t *testing.T, h *Head, model map[int64]stored, s *Selection,
 	}
 	for range 2 { // the second time, it knows the shape
 		s.Of(h)
-		if !slices.Equal(s.T, want.T) || !slices.Equal(s.V, want.V) || !slices.Equal(s.Index, want.Index) {
+		if !slices.Equal(s.T, want.T) || !slices.Equal(s.V, want.V) || s.indexed && !slices.Equal(s.Index, want.Index) {
 			t.Fatalf("[%d, %d] up to %d: got %v, want %v", s.first, s.last, s.upTo, s.T, want.T)
 		}
 	}

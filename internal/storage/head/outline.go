@@ -1,10 +1,6 @@
 package head
 
-import (
-	"math"
-
-	"github.com/shardline/shardline/internal/format/packed"
-)
+import "math"
 
 // Outline is how many points a stretch of a series has, and when the first and the last are.
 type Outline struct{ First, Last, Count int64 }
@@ -28,8 +24,7 @@ func (h *Head) Outline(first, last int64, since, upTo uint64) (o Outline, earlie
 	for earliestNew = math.MaxInt64; w.next(); {
 		from, to, count := w.times.First, w.lastTime, w.times.N
 		if from < first || to > last {
-			var block [packed.BlockLen]int64
-			t := w.times.Append(block[:0])
+			t := w.readTimes(new(Block))
 			i, j := Span(t, first, last)
 			if i >= j {
 				continue
@@ -50,15 +45,15 @@ func (h *Head) Outline(first, last int64, since, upTo uint64) (o Outline, earlie
 // countMiddle passes over the next rows that lie inside the span and were written by an index, but for the last of them
 // that has a fragment. It returns their points, and decodes no time.
 func (w *tour) countMiddle(upTo uint64) (points int64) {
-	warm(w.rows, w.place)
+	warm(w.rows, w.reader.place)
 	rows, last := w.rows, 0
 	for i := range rows {
 		r := &rows[i]
 		if r.index > upTo || r.last > w.last {
 			break
 		}
-		if entry := r.entry(w.place); entry != 0 {
-			points, last, w.rows = points+int64(last), r.count(entry), rows[i:]
+		if n := r.count(w.reader.place); n > 0 {
+			points, last, w.rows = points+int64(last), n, rows[i:]
 		}
 	}
 	return points

@@ -1,8 +1,6 @@
 package head
 
 import (
-	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -22,6 +20,7 @@ type Rows struct {
 	overlaps bool   // some rows may share times
 	loose    loose
 	slab     []byte // has the latest rows
+	renewed  uint64 // the index that last brought a reference
 }
 
 // Join makes the head that of a place in its device's rows. It must have no fragment in any others.
@@ -40,6 +39,9 @@ func (h *Head) Joined() bool { return h.rows != nil }
 
 // LeadsRows reports whether that is the first place.
 func (h *Head) LeadsRows() bool { return h.rows != nil && h.place() == 0 }
+
+// Empty reports whether there is no row.
+func (rs *Rows) Empty() bool { return len(rs.list) == 0 }
 
 // inRows reports whether the head's device has any.
 func (h *Head) inRows() bool { return h.rows != nil && len(h.rows.list) > 0 }
@@ -78,20 +80,32 @@ const (
 	maxRows = 2048
 )
 
-// Admits reports whether a row of new points may be added.
-func (rs *Rows) Admits(r *Row) bool {
+// Admits reports whether an entry may add a row of new points.
+func (rs *Rows) Admits(r *Row, index uint64) bool {
+	if r.bringsReference() && rs.renewed == index { // two would have one name
+		return false
+	}
 	return len(rs.list) < maxRows && rs.sharing(r.span, maxSharing+1) <= maxSharing
 }
 
-// Add adds a copy of a row.
-func (rs *Rows) Add(r Row, index uint64) {
-	at, size := len(rs.slab), int(r.size)
-	if at+size > cap(rs.slab) { // a chart reads neighbouring rows sooner, but room for more of them lies idle
-		at, rs.slab = 0, slices.Grow([]byte(nil), size*min(1+len(rs.list)/8, 8)+size/8)
+func (r *Row) bringsReference() bool { return r.ref != nil && r.ref.index == 0 }
+
+// Add adds a copy of a row, and returns the bytes that it takes.
+func (rs *Rows) Add(r Row, index uint64) (bytes int) {
+	if r.bringsReference() {
+		kept := *r.ref
+		kept.index, kept.data = index, slices.Clone(kept.data)
+		r.ref, rs.renewed, bytes = &kept, index, kept.bytes()
 	}
-	rs.slab = append(rs.slab, r.data()...)
+	const slabBytes = 2 << 10
+	at, size := len(rs.slab), len(r.memory())
+	if at+size > cap(rs.slab) { // a chart reads neighbouring rows sooner, but room for more of them lies idle
+		at, rs.slab = 0, slices.Grow([]byte(nil), size*min(1+len(rs.list)/8, max(8, slabBytes/size))+size/8)
+	}
+	rs.slab = append(rs.slab, r.memory()...)
 	r.start, r.index = &rs.slab[at], index
 	rs.insert(r)
+	return bytes + r.bytes()
 }
 
 // sharing counts the rows that have times of a span, up to a limit.
@@ -107,7 +121,6 @@ func (rs *Rows) sharing(s span, limit int) (n int) {
 }
 
 func (rs *Rows) insert(r Row) {
-	r.shared = uint8(packed.Len(r.data()[entryBytes*int(r.places):]))
 	if n := len(rs.list); n == cap(rs.list) {
 		rs.list = append(slices.Grow([]Row(nil), n+n/2+2), rs.list...)
 	}
@@ -121,28 +134,63 @@ func (rs *Rows) Ends() (list, slab uintptr) {
 	return list, uintptr(unsafe.Pointer(unsafe.SliceData(rs.slab))) + uintptr(len(rs.slab))
 }
 
-// warm loads a place's fragments. Each takes two cache misses in turn, but those of different rows overlap.
+// warmTogether is how many rows' cache misses overlap.
+const warmTogether = 32
+
+// warm starts to load the references of some rows, and their directories up to a place. For a line that is about where
+// its value lies.
 func warm(rows []Row, place int) {
-	const most, usualFragment = 32, 15
-	var buffer [2 * most]uintptr
-	for some := range slices.Chunk(rows, most) {
-		for i := range some {
-			buffer[i] = uintptr(unsafe.Pointer(some[i].start)) + uintptr(entryBytes*place)
-		}
-		vector.Touch(buffer[:len(some)])
+	var buffer [3 * warmTogether]uintptr
+	for some := range slices.Chunk(rows, warmTogether) {
+		var (
+			n    uint
+			last *reference
+		)
 		for i := range some {
 			r := &some[i]
-			at := uintptr(unsafe.Pointer(r.start)) + uintptr(entryBytes*int(r.places)+r.entry(place)>>1-1)
-			buffer[2*i], buffer[2*i+1] = at, at+usualFragment
+			start := uintptr(unsafe.Pointer(r.start))
+			buffer[n], buffer[n+1], buffer[n+2] = start, start+uintptr(place), uintptr(unsafe.Pointer(r.ref))
+			if n += 2; r.ref != last {
+				n, last = n+1, r.ref
+			}
 		}
-		vector.Touch(buffer[:2*len(some)])
+		vector.Touch(buffer[:n])
 	}
 }
 
-// Bytes returns the memory that the rows count as.
+// locateAll locates a place in the first of some rows, while they are coded and have fragments with times of their own.
+// It starts to load what it finds, and returns how many rows it has come to.
+func locateAll(rows []Row, place int, into *[warmTogether]location) (located int) {
+	var (
+		buffer [4 * warmTogether]uintptr
+		n      uint
+		last   *reference
+	)
+	for ; located < min(len(rows), warmTogether); located++ {
+		r := &rows[located]
+		if r.ref == nil || r.shared > 0 || place >= int(r.places) {
+			break
+		}
+		before, size, end := packed.Find(unsafe.Slice(r.start, r.size), 0, int(r.places), place)
+		into[located] = location{end + before, size}
+		buffer[n], n = uintptr(unsafe.Pointer(r.start))+uintptr((end+before)>>3), n+1
+		if ref := r.ref; ref != last {
+			data := uintptr(unsafe.Pointer(unsafe.SliceData(ref.data)))
+			buffer[n], buffer[n+1], buffer[n+2] = data+uintptr(place), data+uintptr(ref.integers), data+uintptr(ref.steps)
+			n, last = n+3, ref
+		}
+	}
+	vector.Touch(buffer[:n])
+	return located
+}
+
+// Bytes returns the memory that the rows and their references count as.
 func (rs *Rows) Bytes() (bytes int) {
 	for i := range rs.list {
-		bytes += rs.list[i].Bytes()
+		bytes += rs.list[i].bytes()
+	}
+	for _, ref := range rs.references() {
+		bytes += ref.bytes()
 	}
 	return bytes
 }
@@ -158,61 +206,4 @@ func (rs *Rows) DropThrough(index uint64) []Row {
 		}
 	}
 	return rs.list
-}
-
-// Append appends each row after its index, as Restore takes them.
-func (rs *Rows) Append(dst []byte) []byte {
-	for i := range rs.list {
-		dst = rs.list[i].Append(binary.AppendUvarint(dst, rs.list[i].index))
-	}
-	return dst
-}
-
-// Restore adds the rows of a device that has so many series. It keeps data.
-func (rs *Rows) Restore(data []byte, series int) error {
-	for len(data) > 0 {
-		index, n := binary.Uvarint(data)
-		r, rest, ok := ReadRow(data[max(n, 0):])
-		if n <= 0 || !ok || r.Places() > series || !r.sound() {
-			return errors.New("the device's rows are damaged")
-		}
-		r.index, data = index, rest
-		rs.insert(r)
-	}
-	return nil
-}
-
-// tour is a walk that goes on through the head's fragments in rows. It passes over those written after an index.
-type tour struct {
-	walk
-	upTo  uint64
-	rows  []Row
-	place int
-}
-
-func (h *Head) tour(first, last int64, upTo uint64) tour {
-	w := tour{h.walk(first, last), upTo, h.rows.near(first, last), h.place()}
-	if h.last < first {
-		w.data, w.marks = nil, nil
-	}
-	return w
-}
-
-func (w *tour) next() bool {
-	if w.data != nil && w.walk.next() && w.index <= w.upTo {
-		return true
-	}
-	for w.data = nil; len(w.rows) > 0; {
-		r := &w.rows[0]
-		if w.rows = w.rows[1:]; r.index > w.upTo || r.last < w.first {
-			continue
-		}
-		if entry := r.entry(w.place); entry != 0 {
-			w.values = r.open(entry, &w.times)
-			if w.index, w.lastTime = r.index, w.times.Last(); w.lastTime >= w.first && w.times.First <= w.last {
-				return true
-			}
-		}
-	}
-	return false
 }

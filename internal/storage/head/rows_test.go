@@ -1,6 +1,7 @@
 package head
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/format/packed"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // testDevice writes to its heads as a state does, beside a plain model.
@@ -15,15 +17,20 @@ type testDevice struct {
 	t     *testing.T
 	rng   *rand.Rand
 	hw    Writer
-	draft Draft
+	coder Coder
 	rows  Rows
 	heads [20]Head
 	model [20]map[int64]stored
 	bytes int
+
+	unit  int64  // of the times in a write
+	coded uint64 // the first index whose row is not plain
+	lines bool   // most rows have one time
+	named int    // rows that brought no reference
 }
 
 func newTestDevice(t *testing.T, seed uint64) *testDevice {
-	d := &testDevice{t: t, rng: rand.New(rand.NewPCG(seed, 2))}
+	d := &testDevice{t: t, rng: rand.New(rand.NewPCG(seed, 2)), unit: []int64{1, 1, 1000}[seed%3], coded: seed % 2 * 100, lines: seed%5 < 2}
 	for i := range d.heads {
 		d.heads[i].Join(&d.rows, i)
 		d.model[i] = map[int64]stored{}
@@ -34,12 +41,16 @@ func newTestDevice(t *testing.T, seed uint64) *testDevice {
 func (d *testDevice) write(index uint64, from, length int64) {
 	var times []int64
 	added, shares := false, d.rng.IntN(3)
+	if d.lines && d.rng.IntN(8) > 0 {
+		shares, length = 2, 1
+	}
+	d.coder.Reset()
 	for _, place := range d.rng.Perm(len(d.heads))[d.rng.IntN(len(d.heads))>>d.rng.IntN(4):] {
 		same := times != nil && d.rng.IntN(2) < shares
 		if !same {
 			times = nil
 			for range 1 + d.rng.IntN(1<<d.rng.IntN(5)) {
-				times = append(times, from+d.rng.Int64N(length))
+				times = append(times, from+d.rng.Int64N(length)/d.unit*d.unit)
 			}
 			times = slices.Compact(slices.Sorted(slices.Values(times)))
 		}
@@ -59,23 +70,77 @@ func (d *testDevice) write(index uint64, from, length int64) {
 		}
 		var values []float64
 		for _, at := range times {
-			v := []float64{d.rng.Float64(), float64(d.rng.Float32()), float64(d.rng.IntN(999)) / 10}[place%3]
+			kind := place % 4
+			if d.lines {
+				kind = 2
+			}
+			if d.rng.IntN(500) == 0 {
+				kind = d.rng.IntN(6)
+			}
+			v := []float64{
+				d.rng.Float64(), float64(d.rng.Float32()), float64(d.rng.IntN(999)) / 10, float64(d.rng.IntN(1<<d.rng.IntN(40))) / -1000,
+				math.Copysign(0, -1), -math.MaxFloat64,
+			}[kind]
 			values, d.model[place][at] = append(values, v), stored{v, index}
 		}
-		d.draft.Add(place, first, last, packed.AppendTimes(nil, times, 7), packed.AppendValues(nil, values), same)
+		if same {
+			d.coder.Add(place, series.Float, nil, packed.AppendValues(nil, values))
+		} else {
+			d.coder.Add(place, series.Float, times, packed.AppendValues(nil, values))
+		}
 	}
-	if len(d.draft.body) == 0 {
+	if d.coder.Empty() {
 		return
 	}
-	row, dense := d.draft.Finish()
-	if dense && d.rows.Admits(&row) {
-		d.rows.Add(row, index)
-		d.bytes += row.Bytes()
+	row, dense := d.coder.Row(&d.rows, 0)
+	if dense && index < d.coded {
+		row = d.plainRow()
+	} else if dense {
+		row = d.throughTheLog(&row)
+	}
+	if dense && d.rows.Admits(&row, index) {
+		d.bytes += d.rows.Add(row, index)
 		return
 	}
-	for _, f := range row.Fragments(nil) {
-		d.bytes += d.hw.AddPacked(&d.heads[f.Place], f.Append(nil), f.Block, f.Values, index)
+	d.coder.Each(func(place int, _ series.Type, t []int64, v []float64) {
+		d.bytes += d.hw.Add(&d.heads[place], t, v, index)
+	}, new(Block))
+}
+
+func (d *testDevice) throughTheLog(made *Row) Row {
+	row, name, ok := new(Sequence).Read(new(Sequence).Append(nil, made))
+	if !ok || name != 0 && !d.rows.Bind(&row, name) {
+		d.t.Fatalf("the row, which names %d, cannot be read", name)
 	}
+	if name != 0 {
+		d.named++
+	}
+	return row
+}
+
+// plainRow returns the coder's fragments as release 0.6.1 logged them.
+func (d *testDevice) plainRow() Row {
+	le, c := binary.LittleEndian, &d.coder
+	entries, body := make([]byte, entryBytes*len(d.heads)), []byte(nil)
+	c.Each(func(place int, _ series.Type, t []int64, v []float64) {
+		entry := (len(body) + 1) << 1
+		if c.shared && len(body) > 0 {
+			entry |= 1
+		} else {
+			body = packed.AppendTimes(body, t, c.first)
+		}
+		le.PutUint16(entries[entryBytes*place:], uint16(entry))
+		body = packed.AppendValues(body, v)
+	}, new(Block))
+	var data []byte
+	for _, t := range []int64{c.first, c.first, c.last} {
+		data = le.AppendUint64(data, uint64(t))
+	}
+	for _, n := range []int{len(entries) + len(body), len(d.heads), len(c.order)} {
+		data = le.AppendUint16(data, uint16(n))
+	}
+	row, _, _ := ReadPlain(slices.Concat(data, entries, body))
+	return row
 }
 
 func (d *testDevice) seal(upTo uint64) {
@@ -142,15 +207,15 @@ func TestRowsAgreeWithAMap(t *testing.T) {
 	for seed := range uint64(60) {
 		d, now, mostRows := newTestDevice(t, seed), int64(-3000), 0
 		for index := uint64(1); index < 400; index++ {
-			length := 1 + d.rng.Int64N(40)
+			length := 1 + d.rng.Int64N(40*d.unit)>>d.rng.IntN(6)
 			if d.rng.Uint64N(100) < seed {
-				d.write(index, now-d.rng.Int64N(2000), length<<d.rng.IntN(5))
+				d.write(index, now-d.rng.Int64N(2000*d.unit), length<<d.rng.IntN(5))
 			} else {
 				now += 2 * length
 				d.write(index, now-length, length)
 			}
-			place, first := d.rng.IntN(len(d.heads)), now-d.rng.Int64N(2000)
-			h, model, last := &d.heads[place], d.model[place], first+d.rng.Int64N(1<<d.rng.IntN(12))
+			place, first := d.rng.IntN(len(d.heads)), now-d.rng.Int64N(2000*d.unit)
+			h, model, last := &d.heads[place], d.model[place], first+d.rng.Int64N(d.unit<<d.rng.IntN(12))
 			switch d.rng.IntN(100) {
 			case 0:
 				d.seal(index - d.rng.Uint64N(min(index, 30)))
@@ -160,7 +225,7 @@ func TestRowsAgreeWithAMap(t *testing.T) {
 				d.bytes += d.hw.Erase(h, first, last)
 				maps.DeleteFunc(model, func(t int64, _ stored) bool { return first <= t && t <= last })
 			}
-			checkSelection(t, h, model, &Selection{first: first, last: last, upTo: 1 + d.rng.Uint64N(2*index), indexed: true}, d.rng.Uint64N(index))
+			checkSelection(t, h, model, &Selection{first: first, last: last, upTo: 1 + d.rng.Uint64N(2*index), indexed: index%2 == 0}, d.rng.Uint64N(index))
 			latest := slices.Max(append(slices.Collect(maps.Keys(model)), math.MinInt64))
 			o, _ := h.Outline(math.MinInt64, math.MaxInt64, index, index)
 			if h.Last() != latest || h.HasFrom(last) != (latest >= last) ||
@@ -170,15 +235,16 @@ func TestRowsAgreeWithAMap(t *testing.T) {
 			}
 			mostRows = max(mostRows, len(d.rows.list))
 		}
-		if mostRows < 20 {
-			t.Errorf("seed %d: the device never had over %d rows", seed, mostRows)
+		if mostRows < 20 || d.named < 20 {
+			t.Errorf("seed %d: the device never had over %d rows, and %d named a reference", seed, mostRows, d.named)
 		}
 	}
 }
 
 func FuzzRestoredRowsCanBeRead(f *testing.F) {
 	d := newTestDevice(nil, 1)
-	for index := range uint64(4) {
+	d.coded = 3
+	for index := range uint64(8) {
 		d.write(index+1, int64(index)*50, 40)
 	}
 	f.Add(d.rows.Append(nil))

@@ -101,36 +101,83 @@ func (s *Selection) Of(h *Head) *Selection {
 
 // addRows adds the head's fragments in rows to those that came, and reports whether any may be out of order.
 func (s *Selection) addRows(h *Head) (late bool) {
-	rows, place := h.rows.near(s.first, s.last), h.place()
+	rows, reader := h.rows.near(s.first, s.last), placeReader{place: h.place()}
 	if len(rows) == 0 {
 		return false
 	}
-	warm(rows, place)
-	// There is always room for a point of each row to come.
-	own, n := len(s.cameT), len(s.cameT)
-	t, v, ends := lengthened(s.cameT, len(rows)), lengthened(s.cameV, len(rows)), slices.Grow(s.cameEnds, len(rows))
-	for i := range rows {
+	own := len(s.cameT)
+	warm(rows, reader.place)
+	for len(rows) > 0 {
+		read := 0
+		if rows[0].shared == 0 && !s.indexed {
+			read = s.addFragments(&reader, rows)
+		}
+		if read == 0 {
+			read = s.addRow(&reader, rows)
+		}
+		rows = rows[read:]
+	}
+	return (h.rows.overlaps || own > 0) && !slices.IsSorted(s.cameT)
+}
+
+// room returns the times and values that came, lengthened by at least so many.
+func (s *Selection) room(more int) (t []int64, v []float64) {
+	if min(cap(s.cameT), cap(s.cameV)) < len(s.cameT)+more {
+		s.cameT, s.cameV = slices.Grow(s.cameT, more), slices.Grow(s.cameV, more)
+	}
+	return s.cameT[:cap(s.cameT)], s.cameV[:cap(s.cameV)]
+}
+
+// addRow adds the first of some rows, and the lines after it. It returns how many rows that is.
+func (s *Selection) addRow(reader *placeReader, rows []Row) (read int) {
+	t, v := s.room(len(rows) + packed.BlockLen)
+	n, r := len(s.cameT), &rows[0]
+	if r.index <= s.upTo {
+		if n += reader.read(r, t[n:], v[n:]); n > len(s.cameT) {
+			s.cameEnds = append(s.cameEnds, int32(n))
+		}
+	}
+	if s.indexed {
+		for len(s.cameIndex) < n {
+			s.cameIndex = append(s.cameIndex, r.index)
+		}
+	} else {
+		var points int
+		read, points = reader.readLines(rows[1:], s.upTo, t[n:], v[n:])
+		for range points {
+			n++
+			s.cameEnds = append(s.cameEnds, int32(n))
+		}
+	}
+	s.cameT, s.cameV = s.cameT[:n], s.cameV[:n]
+	return 1 + read
+}
+
+// addFragments adds the rows that locateAll comes to, and returns how many.
+func (s *Selection) addFragments(reader *placeReader, rows []Row) (read int) {
+	var locations [warmTogether]location
+	read = locateAll(rows, reader.place, &locations)
+	t, v := s.room(0)
+	n, ends := len(s.cameT), s.cameEnds
+	for i, at := range locations[:read] {
 		r := &rows[i]
-		entry := r.entry(place)
-		if entry == 0 || r.index > s.upTo {
+		if at.size == 0 || r.index > s.upTo {
 			continue
 		}
-		if times, values := r.blocks(entry); entry&1 != 0 && r.shared == 1 { // a field of the row's first line
-			t[n], v[n] = r.base, packed.LoneValue(values)
-			n++
-		} else {
-			if room := len(rows) - i + packed.BlockLen; n+room > min(len(t), len(v)) {
-				t, v = lengthened(t[:n], room), lengthened(v[:n], room)
-			}
-			n += packed.ReadPoints(t[n:], v[n:], times, values, r.base)
+		if r.ref != reader.ref {
+			reader.refer(r.ref)
 		}
-		ends = append(ends, int32(n))
-		for s.indexed && len(s.cameIndex) < n {
-			s.cameIndex = append(s.cameIndex, r.index)
+		if n+packed.BlockLen > min(len(t), len(v)) {
+			s.cameT, s.cameV = t[:n], v[:n]
+			t, v = s.room(packed.BlockLen)
+		}
+		if !reader.absent {
+			n += reader.readFragment(r, t[n:], v[n:], at.bit, at.size)
+			ends = append(ends, int32(n))
 		}
 	}
 	s.cameT, s.cameV, s.cameEnds = t[:n], v[:n], ends
-	return (h.rows.overlaps || own > 0) && !slices.IsSorted(s.cameT)
+	return read
 }
 
 // lengthened returns a list with at least so many more items.

@@ -26,7 +26,7 @@ func (rs *Rows) AppendTally(dst []byte, upTo uint64) []byte {
 	for i := range rs.list {
 		r := &rs.list[i]
 		if ahead := i + 2; ahead < len(rs.list) {
-			vector.Prefetch(rs.list[ahead].data())
+			vector.Prefetch(rs.list[ahead].memory())
 		}
 		if r.index > upTo {
 			continue

@@ -155,6 +155,9 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 }
 
 func (r *replica) lookups(part []byte) (*state.Lookups, error) {
+	if r.svc.Control.Topology().Has(cluster.Version7) {
+		r.state.AllowRows()
+	}
 	return r.state.Lookups(part, r.svc.times.files)
 }
 

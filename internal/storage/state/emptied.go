@@ -61,12 +61,12 @@ func (s *State) mayBeEmptiedSince(r *record, checked uint64) bool {
 }
 
 // meetsEmptied asks that of the series of a write's integers.
-func (s *State) meetsEmptied(w *Write, part []byte) bool {
+func (s *State) meetsEmptied(w *Write) bool {
 	if !w.Typed || max(s.LastErasure, s.LastExpiry) <= w.Checked {
 		return false
 	}
 	reader := batch.Reader{SkipValues: true}
-	for st := range w.stretches(part) {
+	for _, st := range s.stretches {
 		var at cursor
 		for reader.Reset(s.columnsOf(&st)); reader.Next(); {
 			if reader.Type == series.Integer && s.mayBeEmptiedSince(at.find(&s.index, &reader.Column), w.Checked) {

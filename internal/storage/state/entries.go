@@ -71,6 +71,8 @@ type Write struct {
 	// Typed says that the leader has logged any Emptied that was due at Checked. The entry is then stale if another may
 	// have become due.
 	Typed bool
+	// Coded says that the rows are not plain ones. It needs cluster.Version7.
+	Coded bool
 }
 
 // Writer is the run of a restore that an entry's points come from. It is zero for a client's.

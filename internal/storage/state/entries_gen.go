@@ -2542,8 +2542,8 @@ func (z Wean) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -2575,6 +2575,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Strings[za0004])
 	}
 	o = msgp.AppendBool(o, z.Typed)
+	o = msgp.AppendBool(o, z.Coded)
 	return
 }
 
@@ -2795,6 +2796,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Coded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Coded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2813,7 +2822,7 @@ func (z *Write) Msgsize() (s int) {
 	for za0004 := range z.Strings {
 		s += msgp.StringPrefixSize + len(z.Strings[za0004])
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

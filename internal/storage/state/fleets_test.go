@@ -13,20 +13,24 @@ import (
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
-// BenchmarkFleets times each step of 128 seconds' posts from 1,500 devices, with rows and without. The figures are
-// nanoseconds a point. A chart reads one series of each of 200 devices, or all series of three.
+const fleetDevices = 500
+
+// BenchmarkFleets times each step of 128 seconds' posts from 500 devices, with rows and without. The figures are
+// nanoseconds or bytes a point. A chart reads one series of each of 200 devices, or all series of three.
 func BenchmarkFleets(b *testing.B) {
-	for _, kind := range []string{"mixed", "scada", "wide"} {
+	for _, kind := range []string{"mixed", "scada", "wide", "lines"} {
 		for _, rows := range []bool{false, true} {
 			b.Run(fmt.Sprintf("%s/rows=%v", kind, rows), func(b *testing.B) {
-				f, err := fleet.New(kind, 1500, 1)
+				f, err := fleet.New(kind, fleetDevices, 1)
 				if err != nil {
 					b.Fatal(err)
 				}
 				for b.Loop() {
 					run := fleetRun{s: New(0), took: map[string]time.Duration{}, points: map[string]int{}}
 					run.write(f, rows)
-					b.ReportMetric(float64(run.s.HeadBytes)/float64(run.s.HeadPoints), "B/point")
+					b.ReportMetric(float64(run.s.HeadBytes)/float64(run.s.HeadPoints), "head-B")
+					b.ReportMetric(float64(run.partBytes)/float64(run.s.HeadPoints), "part-B")
+					b.ReportMetric(float64(run.logBytes)/float64(run.s.HeadPoints), "log-B")
 					run.chart(b, f)
 					run.seal()
 					for step, took := range run.took {
@@ -42,6 +46,8 @@ type fleetRun struct {
 	s      *State
 	took   map[string]time.Duration
 	points map[string]int
+
+	partBytes, logBytes int
 }
 
 func (r *fleetRun) time(step string, points int, do func()) {
@@ -54,7 +60,7 @@ func (r *fleetRun) apply(entry []byte) { r.s.Apply(r.s.Applied+1, 1, entry) }
 
 func (r *fleetRun) write(f *fleet.Fleet, rows bool) {
 	const start, devicesInPart = 1.8e18, 10
-	r.s.withoutRows = !rows
+	r.s.makesRows.Store(rows)
 	var (
 		lines   fleet.LineWriter
 		parser  lineproto.Parser
@@ -68,20 +74,23 @@ func (r *fleetRun) write(f *fleet.Fleet, rows bool) {
 			r.seal()
 			clear(r.took)
 			clear(r.points)
+			r.partBytes, r.logBytes = 0, 0
 		}
-		for first := 0; first < 1500; first += devicesInPart {
+		for first := 0; first < fleetDevices; first += devicesInPart {
 			text = text[:0]
 			for d := range devicesInPart {
 				text, _ = lines.Append(text, f, first+d, at, at+step)
 			}
 			builder.Reset()
 			parser.Reset(&builder, new(batch.Report), lineproto.Options{})
-			parser.Parse(text, true)
+			r.time("parse", 0, func() { parser.Parse(text, true) })
+			r.points["parse"] += builder.Points()
 			r.time("split", builder.Points(), func() { part = builder.Split(1)[0] })
 			r.time("check", part.Points, func() {
 				l, _ := r.s.Lookups(part.Data, nil)
-				entry = l.Encode(&Write{ID: WriteID{Low: r.s.Applied}}, part.Data)
+				entry = l.Encode(l.Write(WriteID{Low: r.s.Applied}, nil), part.Data)
 			})
+			r.partBytes, r.logBytes = r.partBytes+len(part.Data), r.logBytes+len(entry)
 			r.time("apply", part.Points, func() { r.apply(entry) })
 		}
 	}

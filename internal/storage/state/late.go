@@ -74,12 +74,19 @@ type lookedUp struct {
 	text    bool
 }
 
+// AllowRows lets Lookups make coded rows, which need cluster.Version7.
+func (s *State) AllowRows() {
+	if !s.makesRows.Load() { // a store would take the cache line from the other cores
+		s.makesRows.Store(true)
+	}
+}
+
 // Lookups returns what must be read for a part. known may be nil.
 // It fails with cluster.BadRequest if the part cannot be decoded.
 func (s *State) Lookups(part []byte, known *ProbedFiles) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	short := newShortener(len(part), !s.withoutRows)
+	short := newShortener(len(part), s.makesRows.Load())
 	l, err := s.lateLookups(part, 0, known, short)
 	failed := short.failed || err != nil
 	if l.short, l.rows = short.finish(); failed {
@@ -151,11 +158,11 @@ func (l *Lookups) dropShort() {
 	l.short, l.rows = nil, false
 }
 
-// Encode returns what to log for the part, and sets w.Rows. That has its series' IDs in place of their labels, if its columns
+// Encode returns what to log for the part, and sets w.Rows and w.Coded. That has its series' IDs in place of their labels, if its columns
 // are short and the group has all its series. IDs are committed and never reused, so every replica reads them alike.
 func (l *Lookups) Encode(w *Write, part []byte) []byte {
 	defer l.dropShort()
-	if w.Rows = l.rows; l.rows || l.short != nil && len(l.short) < len(part) {
+	if w.Rows, w.Coded = l.rows, l.rows; l.rows || l.short != nil && len(l.short) < len(part) {
 		part, w.Strings = l.short, l.strings
 	}
 	return Encode(w, part)

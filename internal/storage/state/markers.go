@@ -5,10 +5,10 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// restoresMarkers reports whether an applied write of a restore has stale markers, which are not counted as restored points.
+// restoresMarkers reports whether the write at hand, which is of a restore, has stale markers, which are not counted as restored points.
 // A restore puts those in parts of their own, so the first series tells.
-func (s *State) restoresMarkers(w *Write, part []byte) bool {
-	for st := range w.stretches(part) {
+func (s *State) restoresMarkers() bool {
+	for _, st := range s.stretches {
 		var at cursor
 		reader := batch.Scan(s.columnsOf(&st))
 		defer reader.Close()

@@ -259,9 +259,9 @@ func (w *world) later(f func()) { w.steps = append(w.steps, f) }
 func (w *world) write() {
 	part := w.newPart()
 	entry, logged := w.check(part), part.Data
-	w.s.withoutRows = w.oldRelease
+	w.s.makesRows.Store(!w.oldRelease)
 	if l, _ := w.s.Lookups(logged, nil); (w.rng.IntN(2) == 0 || l.rows) && l.short != nil {
-		logged, entry.Rows = l.short, l.rows
+		logged, entry.Rows, entry.Coded = l.short, l.rows, l.rows
 	}
 	w.later(func() {
 		result := w.apply(entry, logged)

@@ -1,69 +1,80 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"sync"
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // The leader reads each column of a part anyway. So it makes the rows, and logs them as the replicas will keep them:
 //
-//	stretch   | size uvarint, doubled, plus one for a row | a numbered part, or a row |
-//	row       | ID of the device's first series, uvarint | points uvarint | head.Row | typeBits |
+//	stretch     | size uvarint, doubled, plus one for a row | a numbered part, or a row |
+//	coded row   | ID of the device's first series, uvarint | points uvarint | as in a head.Sequence |
+//	plain row   | ID of the device's first series, uvarint | points uvarint | as for head.ReadPlain | typeBits |
 //
-// The stretches are in the order of the part's columns, so ordinals stay the same.
+// The stretches are in the order of the part's columns, and a coded row's columns in the order of their names. So ordinals
+// stay the same.
 
-// stretch is one of a Write that has Rows.
+// stretch is a piece of a Write's points.
 type stretch struct {
-	part []byte
+	part []byte // nil for a row
 
 	row    head.Row
+	coded  bool
 	first  uint32
-	points int // zero if it is no row
+	name   uint64 // of the reference that bindRows gives the row, or zero
+	points int
 	kinds  typeBits
 }
 
-// stretches goes through what follows a Write in the log.
-func (w *Write) stretches(data []byte) func(yield func(stretch) bool) {
-	return func(yield func(stretch) bool) {
-		if !w.Rows {
-			yield(stretch{part: data})
-			return
-		}
-		for rest := data; len(rest) > 0; {
-			var st stretch
-			if st, rest = readStretch(rest); !yield(st) {
-				return
-			}
-		}
+// readStretches appends those of what follows a Write in the log.
+func (w *Write) readStretches(all []stretch, data []byte) []stretch {
+	if !w.Rows {
+		return append(all, stretch{part: data})
 	}
+	var sequence head.Sequence
+	for len(data) > 0 {
+		tag, n := binary.Uvarint(data)
+		own := data[n:][:tag>>1]
+		if data = data[n+len(own):]; tag&1 == 0 {
+			all = append(all, stretch{part: own})
+			continue
+		}
+		first, n := binary.Uvarint(own)
+		points, m := binary.Uvarint(own[n:])
+		st, ok := stretch{first: uint32(first), points: int(points), coded: w.Coded}, false
+		if w.Coded {
+			st.row, st.name, ok = sequence.Read(own[n+m:])
+		} else {
+			st.row, st.kinds, ok = head.ReadPlain(own[n+m:])
+		}
+		if !ok { // the log's checksums held
+			panic(fmt.Sprintf("the logged row of series %d cannot be read", first))
+		}
+		all = append(all, st)
+	}
+	return all
 }
 
-func readStretch(data []byte) (st stretch, rest []byte) {
-	tag, n := binary.Uvarint(data)
-	data, rest = data[n:][:tag>>1], data[n:][tag>>1:]
-	if tag&1 == 0 {
-		return stretch{part: data}, rest
+// bindRows gives the coded rows of the write at hand their references. It fails if one has gone since the leader's check.
+func (s *State) bindRows() bool {
+	for i := range s.stretches {
+		st := &s.stretches[i]
+		if !st.coded {
+			continue
+		}
+		if st.name != 0 && !s.index.byID(st.first).device.roster.rows.Bind(&st.row, st.name) {
+			return false
+		}
+		st.kinds = st.row.Types()
 	}
-	first, n := binary.Uvarint(data)
-	points, m := binary.Uvarint(data[n:])
-	row, kinds, ok := head.ReadRow(data[n+m:])
-	if !ok { // the log's checksums held
-		panic(fmt.Sprintf("the logged row of series %d cannot be read", first))
-	}
-	return stretch{row: row, first: uint32(first), points: int(points), kinds: kinds}, rest
-}
-
-// numberFragments adds those of a row to a numbered part.
-func numberFragments(to *batch.Numberer, fragments []head.Fragment, ro *roster, kinds typeBits) {
-	for i := range fragments {
-		f := &fragments[i]
-		to.AddPacked(ro.ids[f.Place], kinds.at(f.Place), f.First, f.Block, f.Values)
-	}
+	return true
 }
 
 // shortener makes what the leader logs in place of a part whose series it knows, and whose columns are short.
@@ -74,20 +85,20 @@ type shortener struct {
 	numbered batch.Numberer // the columns since the last row
 	inStep   bool           // its last is the reader's previous one
 	rows     []byte         // all stretches before those
+	sequence head.Sequence
 
-	roster    *roster // of the row in the draft, or nil
-	draft     head.Draft
-	points    int
-	kinds     typeBits
-	record    []byte
-	fragments []head.Fragment
+	roster *roster // of the columns in the coder, or nil
+	name   []byte  // of the last of those
+	coder  head.Coder
+	record []byte
+	block  head.Block
 }
 
 var shorteners = sync.Pool{New: func() any { return new(shortener) }}
 
 func newShortener(partBytes int, makesRows bool) *shortener {
 	sh := shorteners.Get().(*shortener)
-	sh.makesRows, sh.failed = makesRows, false
+	sh.makesRows, sh.failed, sh.sequence = makesRows, false, head.Sequence{}
 	sh.numbered, sh.inStep = batch.NewNumberer(buffers.Get(max(partBytes, buffers.Smallest))), true
 	return sh
 }
@@ -102,44 +113,44 @@ func (sh *shortener) add(col *batch.Reader, at *cursor, r *record) {
 	if !sh.makesRows || col.Repeats || place >= head.MaxPlaces {
 		ro = nil
 	}
-	if ro != sh.roster || ro != nil && !sh.draft.Takes(place) {
+	if ro != sh.roster || ro != nil && bytes.Compare(col.Name, sh.name) <= 0 {
 		sh.beginRow(ro)
 	}
 	switch {
+	case ro != nil && !col.NewTimes && !sh.coder.Empty():
+		sh.coder.Add(place, col.Type, nil, col.PackedValues())
 	case ro != nil:
-		sh.draft.Add(place, col.T[0], col.T[len(col.T)-1], times, col.PackedValues(), !col.NewTimes)
-		sh.kinds.set(place, col.Type)
-		sh.points += len(col.T)
+		sh.coder.Add(place, col.Type, col.T, col.PackedValues())
 	case sh.inStep:
 		sh.numbered.Add(col, at.id(r))
 	default:
 		sh.numbered.AddPacked(at.id(r), col.Type, col.T[0], times, col.PackedValues())
 	}
-	sh.inStep = ro == nil
+	sh.inStep, sh.name = ro == nil, col.Name
 }
 
-// beginRow first ends the row in the draft. With nil it begins none.
+// beginRow first ends the row in the coder. With nil it begins none.
 func (sh *shortener) beginRow(ro *roster) {
-	if sh.roster != nil {
-		if row, dense := sh.draft.Finish(); dense {
+	if last := sh.roster; last != nil {
+		if row, ok := sh.coder.Row(&last.rows, last.ids[0]); ok {
 			sh.addRow(&row)
 		} else {
-			sh.fragments = row.Fragments(sh.fragments)
-			numberFragments(&sh.numbered, sh.fragments, sh.roster, sh.kinds)
+			sh.coder.Each(func(place int, as series.Type, t []int64, v []float64) {
+				sh.numbered.AddPoints(last.ids[place], as, t, v)
+			}, &sh.block)
 		}
+		sh.coder.Reset()
 	}
-	if sh.roster, sh.points = ro, 0; ro != nil {
-		sh.kinds = append(sh.kinds[:0], ro.kinds.upTo(min(len(ro.ids), head.MaxPlaces))...)
-	}
+	sh.roster = ro
 }
 
 func (sh *shortener) addRow(row *head.Row) {
 	if sh.rows == nil {
-		sh.rows = buffers.Get(cap(sh.numbered.Data) * 3 / 2)[:0]
+		sh.rows = buffers.Get(cap(sh.numbered.Data))[:0]
 	}
 	sh.endNumbered()
-	sh.record = binary.AppendUvarint(binary.AppendUvarint(sh.record[:0], uint64(sh.roster.ids[0])), uint64(sh.points))
-	sh.record = append(row.Append(sh.record), sh.kinds.upTo(row.Places())...)
+	sh.record = binary.AppendUvarint(binary.AppendUvarint(sh.record[:0], uint64(sh.roster.ids[0])), uint64(sh.coder.Points()))
+	sh.record = sh.sequence.Append(sh.record, row)
 	sh.rows = append(binary.AppendUvarint(sh.rows, uint64(len(sh.record))<<1|1), sh.record...)
 }
 
@@ -158,7 +169,7 @@ func (sh *shortener) finish() (data []byte, rows bool) {
 		buffers.Put(data)
 		data = sh.rows
 	}
-	sh.numbered.Data, sh.rows = nil, nil
+	sh.numbered.Data, sh.rows, sh.name = nil, nil, nil
 	shorteners.Put(sh)
 	return data, rows
 }

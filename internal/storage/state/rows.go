@@ -3,6 +3,8 @@ package state
 import (
 	"math"
 	"math/bits"
+	"slices"
+	"strings"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/storage/head"
@@ -13,13 +15,13 @@ func (s *State) addRow(st *stretch, sv *sieve, ordinal uint32) bool {
 	d := s.index.byID(st.first).device
 	ro := d.roster
 	first, last := st.row.Span()
-	if sv.judgesAny(ordinal, ordinal+uint32(st.points)) || !ro.rows.Admits(&st.row) {
+	if sv.judgesAny(ordinal, ordinal+uint32(st.points)) || !ro.rows.Admits(&st.row, s.Applied) {
 		return false
 	}
 	if vacant := first >= s.latestCutoff && ro.rows.Vacant(first, last); !vacant && !s.isAllNew(st, d) || s.rowRetypes(st, d) {
 		return false
 	}
-	ro.rows.Add(st.row, s.Applied)
+	s.HeadBytes += int64(ro.rows.Add(st.row, s.Applied))
 	s.countRow(d, &st.row, st.points)
 	return true
 }
@@ -38,13 +40,13 @@ func (s *State) rowRetypes(st *stretch, d *device) bool {
 
 // isAllNew looks at each series of a row.
 func (s *State) isAllNew(st *stretch, d *device) bool {
-	s.fragments = st.row.Fragments(s.fragments)
-	for i := range s.fragments {
-		f := &s.fragments[i]
-		r := d.series[f.Place]
-		s.t = f.Append(s.t[:0])
-		s.stored = s.heads.AppendStored(s.stored[:0], &r.head, s.t)
-		if len(s.stored) > 0 || f.First < r.keepFrom {
+	for place, r := range d.series[:st.row.Places()] {
+		t, _ := st.row.Read(place, &s.block)
+		if len(t) == 0 {
+			continue
+		}
+		s.stored = s.heads.AppendStored(s.stored[:0], &r.head, t)
+		if len(s.stored) > 0 || t[0] < r.keepFrom {
 			return false
 		}
 	}
@@ -53,7 +55,7 @@ func (s *State) isAllNew(st *stretch, d *device) bool {
 
 // countRow is countInHead for a row. It is late if its middle is for the device's first series.
 func (s *State) countRow(d *device, row *head.Row, points int) {
-	s.HeadBytes, s.HeadPoints = s.HeadBytes+int64(row.Bytes()), s.HeadPoints+int64(points)
+	s.HeadPoints += int64(points)
 	first, last := row.Span()
 	if first > s.SealedLast || first > d.sealedLast {
 		return
@@ -71,23 +73,45 @@ func (s *State) dropRows(d *device, job uint64) {
 	for _, row := range d.roster.rows.DropThrough(job) {
 		s.countRow(d, &row, row.Points())
 	}
+	s.HeadBytes += int64(d.roster.rows.Bytes())
 }
 
 // columnsOf returns a stretch as a part, which lasts until the next call.
 func (s *State) columnsOf(st *stretch) []byte {
-	if st.points == 0 {
+	if st.part != nil {
 		return st.part
 	}
-	numbered := batch.NewNumberer(s.columns)
-	s.fragments = st.row.Fragments(s.fragments)
-	numberFragments(&numbered, s.fragments, s.index.byID(st.first).device.roster, st.kinds)
+	numbered, d := batch.NewNumberer(s.columns), s.index.byID(st.first).device
+	if st.coded {
+		for _, place := range s.placesByName(&st.row, d) {
+			t, v := st.row.Read(place, &s.block)
+			numbered.AddPoints(d.roster.ids[place], st.kinds.at(place), t, v)
+		}
+	} else {
+		s.fragments = st.row.Fragments(s.fragments)
+		for _, f := range s.fragments {
+			numbered.AddPacked(d.roster.ids[f.Place], st.kinds.at(f.Place), f.First, f.Block, f.Values)
+		}
+	}
 	s.columns = numbered.Data
 	return s.columns
 }
 
+// placesByName returns those that a row has, until the next call.
+func (s *State) placesByName(row *head.Row, d *device) []int {
+	s.places = s.places[:0]
+	for place := range row.Places() {
+		if row.Has(place) {
+			s.places = append(s.places, place)
+		}
+	}
+	slices.SortFunc(s.places, func(a, b int) int { return strings.Compare(d.series[a].name, d.series[b].name) })
+	return s.places
+}
+
 // earliest returns a time that no point of the stretch is before.
 func (st *stretch) earliest() int64 {
-	if first, _ := st.row.Span(); st.points > 0 {
+	if first, _ := st.row.Span(); st.part == nil {
 		return first
 	}
 	return math.MinInt64
@@ -98,7 +122,7 @@ func (s *State) dissolveRows(d *device) {
 	if d.roster == nil {
 		return
 	}
-	if plan := s.sealPlan.Load(); plan != nil && d.roster.rows.Bytes() > 0 {
+	if plan := s.sealPlan.Load(); plan != nil && !d.roster.rows.Empty() {
 		s.sealPlan.Store(newSealPlan(plan.job))
 	}
 	for _, r := range d.series {

@@ -30,6 +30,7 @@ func rowPart(from int, as series.Type, t int64) batch.Part {
 // withRows returns a state whose devices' fields 0 have the lowest IDs.
 func withRows() script {
 	s := script{New(0)}
+	s.AllowRows()
 	names := namesOf(rowPart(0, series.Float, 0))
 	s.apply(&Begin{Define: slices.Concat([]series.Series{names[0], names[rowFields], names[2*rowFields]}, names)}, nil)
 	return s
@@ -39,10 +40,10 @@ func withRows() script {
 func (s script) logged(t *testing.T, part batch.Part) []byte {
 	t.Helper()
 	l, err := s.Lookups(part.Data, nil)
-	if err != nil || l.rows == s.withoutRows {
+	if err != nil || l.rows != s.makesRows.Load() {
 		t.Fatalf("the entry has rows: %v, %v", l != nil && l.rows, err)
 	}
-	return l.Encode(l.Write(WriteID{Low: s.Applied}, nil), part.Data)
+	return l.Encode(l.Write(WriteID{High: uint64(part.First), Low: s.Applied}, nil), part.Data)
 }
 
 func (s script) commit(entry []byte) *Result { return s.Apply(s.Applied+1, 1, entry).(*Result) }
@@ -58,7 +59,7 @@ func (s script) views(t *testing.T, index uint64) ([]View, *Unsealing) {
 
 func TestNoRowIsLoggedUntilThatIsAllowed(t *testing.T) {
 	s := withRows()
-	s.withoutRows = true
+	s.makesRows.Store(false)
 	s.commit(s.logged(t, rowPart(0, series.Float, 1)))
 	if s.index.series[0].device.roster.rows.Bytes() > 0 || s.HeadPoints != rowDevices*rowFields {
 		t.Errorf("%d points are stored, or some in rows", s.HeadPoints)

@@ -67,8 +67,7 @@ type State struct {
 	Clock     interface{ Now() time.Duration }
 	reachedAt time.Duration // when the last checkpoint or entry about bars came
 
-	// withoutRows is for tests of the entries that were logged before there were rows.
-	withoutRows bool
+	makesRows atomic.Bool // see AllowRows
 
 	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
 	SealBegun sched.Signal

@@ -52,10 +52,10 @@ func (s *State) addSpelt(r *record, sv *sieve) {
 	s.countInHead(r, s.t)
 }
 
-// eachText goes through a write's columns of text.
-func (s *State) eachText(w *Write, part []byte, f func(*record, *batch.Reader)) {
+// eachText goes through the columns of text of the write at hand.
+func (s *State) eachText(f func(*record, *batch.Reader)) {
 	col, ordinal := &s.reader, uint32(0)
-	for st := range w.stretches(part) {
+	for _, st := range s.stretches {
 		var at cursor
 		col.SkipValues = true
 		col.Reset(s.columnsOf(&st))
@@ -69,13 +69,13 @@ func (s *State) eachText(w *Write, part []byte, f func(*record, *batch.Reader)) 
 }
 
 // keepStrings keeps those of the points that a write has stored, if it met no twins.
-func (s *State) keepStrings(w *Write, part []byte, brought *spell.Book, receipt *Receipt) {
+func (s *State) keepStrings(brought *spell.Book, receipt *Receipt) {
 	kept := &s.strings.inHeads.book
 	s.HeadBytes -= kept.Bytes()
 	if receipt.Replays+len(receipt.Conflicts)+len(receipt.TooOld)+len(receipt.NoRoom) == 0 {
 		kept.AddAll(brought.All())
 	} else {
-		s.eachText(w, part, func(r *record, col *batch.Reader) {
+		s.eachText(func(r *record, col *batch.Reader) {
 			points := head.Between(col.T[0], col.T[len(col.T)-1])
 			points.Reset()
 			for i, index := range points.Of(&r.head).Index {

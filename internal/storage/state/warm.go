@@ -55,16 +55,16 @@ func warmRoster(d *device, byName bool) {
 	}
 }
 
-// warmRows loads what a write's first rows are added to. Each loop goes one pointer further.
-func (s *State) warmRows(w *Write, part []byte) {
+// warmRows loads what the first rows of the write at hand are added to. Each loop goes one pointer further.
+func (s *State) warmRows() {
 	const most, line = 32, 64
 	var (
 		lists  [most][]*record
 		places [6 * most]uintptr
 		n      int
 	)
-	for st := range w.stretches(part) {
-		if st.points > 0 {
+	for i := range s.stretches {
+		if st := &s.stretches[i]; st.part == nil {
 			lists[n], n = s.index.from(st.first), n+1
 		}
 		if n == most {

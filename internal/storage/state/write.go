@@ -89,53 +89,64 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if first := s.receipts.find(w.ID); first != nil {
 		return &Result{Receipt: first}
 	}
-	if s.LastForget > w.Checked && (w.Rows || s.namesForgotten(part)) || s.LastAdded > w.Checked && s.meetsAdded(w, part) {
+	if s.LastForget > w.Checked && (w.Rows || s.namesForgotten(part)) || s.regroupedSince(w.Checked) {
+		return &Result{Stale: true}
+	}
+	warmPart(part)
+	s.stretches = w.readStretches(s.stretches, part)
+	defer s.endWrite(len(part))
+	s.warmRows()
+	if !s.bindRows() || s.LastAdded > w.Checked && s.meetsAdded(w) {
 		return &Result{Stale: true}
 	}
 	if s.LastErasure > w.Checked && len(w.Replays)+len(w.Conflicts) > 0 { // the points that it found may be gone
 		return &Result{Stale: true}
 	}
-	if s.Bars(w.Awaited) || s.regroupedSince(w.Checked) || s.fencedOff(w.By) || s.MayUndoErasure(w.Sent) {
+	if s.Bars(w.Awaited) || s.fencedOff(w.By) || s.MayUndoErasure(w.Sent) {
 		return &Result{Stale: true}
 	}
-	if s.meetsEmptied(w, part) {
+	if s.meetsEmptied(w) {
 		return &Result{Stale: true}
 	}
-	warmPart(part)
-	s.warmRows(w, part)
 	brought := s.stringsOf(w, part)
 	sv := w.sieve(&Receipt{ID: w.ID, Index: s.Applied})
 	if s.meetsTwins(brought) {
 		sv.spelt, brought = brought, nil
 	}
 	before, ordinal := s.HeadPoints, uint32(0)
-	for st := range w.stretches(part) {
-		if st.points > 0 && sv.spelt == nil && s.addRow(&st, &sv, ordinal) {
+	for i := range s.stretches {
+		st := &s.stretches[i]
+		if st.part == nil && sv.spelt == nil && s.addRow(st, &sv, ordinal) {
 			ordinal += uint32(st.points)
 		} else {
-			ordinal = s.addColumns(w, s.columnsOf(&st), &sv, ordinal)
+			ordinal = s.addColumns(w, s.columnsOf(st), &sv, ordinal)
 		}
 	}
 	if brought != nil {
-		s.keepStrings(w, part, brought, sv.receipt)
+		s.keepStrings(brought, sv.receipt)
 	}
-	if w.By.Epoch != 0 && !s.restoresMarkers(w, part) {
+	if w.By.Epoch != 0 && !s.restoresMarkers() {
 		s.credit(w.By, s.HeadPoints-before)
-	}
-	s.reader.Reset(nil)
-	clear(s.fragments)
-	s.fragments = s.fragments[:0]
-	if len(part) > 1<<20 {
-		s.scratch = scratch{}
-		s.heads.Shed()
 	}
 	s.receipts.add(sv.receipt)
 	return &Result{Receipt: sv.receipt}
 }
 
+// endWrite lets go of an entry of so many bytes.
+func (s *State) endWrite(bytes int) {
+	s.reader.Reset(nil)
+	clear(s.fragments)
+	clear(s.stretches)
+	s.fragments, s.stretches = s.fragments[:0], s.stretches[:0]
+	if bytes > 1<<20 {
+		s.scratch = scratch{}
+		s.heads.Shed()
+	}
+}
+
 // meetsAdded reports whether a write may have points in files that its leader did not look at.
-func (s *State) meetsAdded(w *Write, part []byte) bool {
-	for st := range w.stretches(part) {
+func (s *State) meetsAdded(w *Write) bool {
+	for _, st := range s.stretches {
 		if st.earliest() > s.SealedLast {
 			continue
 		}
@@ -215,7 +226,10 @@ func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 // scratch is memory that Apply reuses.
 type scratch struct {
 	reader        batch.Reader
+	stretches     []stretch // of the write at hand
 	fragments     []head.Fragment
+	places        []int
+	block         head.Block
 	columns       []byte
 	fresh, stored []head.Point
 	t             []int64
