@@ -15,6 +15,8 @@ type nameTable struct {
 	slots [nameSlots]knownName
 	used  int
 	text  []byte
+
+	lineStart knownName // only its next is used
 }
 
 const (
@@ -32,6 +34,7 @@ type knownName struct {
 	length  int              // with the '='; zero in a free slot
 	request uint64           // for which id holds
 	id      batch.NameID
+	next    uint32 // the slot of the key that followed it last; only a guess
 }
 
 // words is a start, in registers.
@@ -54,17 +57,11 @@ var startMasks = func() (masks [startBytes + 1][startBytes / 8]uint64) {
 
 // read returns the name at the start of text, and its length with the '='. The length is zero if there is no key.
 func (x *nameTable) read(b *batch.Builder, request uint64, text []byte) (batch.NameID, int, error) {
-	n := bytes.IndexByte(text, '=') + 1
+	slot, n, tail := x.find(text)
 	if n <= 1 {
 		return 0, 0, errField
 	}
-	w, mask := wordsOf(window(text)), &startMasks[min(n, startBytes)]
-	w = words{w.a & mask[0], w.b & mask[1], w.c & mask[2], w.d & mask[3]}
-	var tail uint64
-	if n > startBytes {
-		tail = binary.LittleEndian.Uint64(text[n-8:])
-	}
-	k := x.slot(w, tail)
+	k := &x.slots[slot]
 	switch {
 	case k.length > 0 && n <= startBytes:
 		return k.idFor(b, request), n, nil
@@ -80,13 +77,29 @@ func (x *nameTable) read(b *batch.Builder, request uint64, text []byte) (batch.N
 	return id, n, err
 }
 
-// slot returns the key's, or the free one where it belongs.
-func (x *nameTable) slot(w words, tail uint64) *knownName {
+// find returns the slot of the key at the start of text, or the free one where it belongs. n is its length with the '='.
+func (x *nameTable) find(text []byte) (slot uint32, n int, tail uint64) {
+	n = bytes.IndexByte(text, '=') + 1
+	w, mask := wordsOf(window(text)), &startMasks[min(n, startBytes)]
+	w = words{w.a & mask[0], w.b & mask[1], w.c & mask[2], w.d & mask[3]}
+	if n > startBytes {
+		tail = binary.LittleEndian.Uint64(text[n-8:])
+	}
 	for i := ((w.a^w.c)*hashEven + (w.b^w.d^tail)*hashOdd) >> (64 - nameSlotBits); ; i++ {
 		if k := &x.slots[i%nameSlots]; k.length == 0 || wordsOf(&k.start) == w && k.tail == tail {
-			return k
+			return uint32(i % nameSlots), n, tail
 		}
 	}
+}
+
+// follow returns the short key at the start of text, and expects it after another from now on. It returns nil if it is not known.
+func (x *nameTable) follow(last *knownName, text []byte) *knownName {
+	slot, n, _ := x.find(text)
+	if n > startBytes || x.slots[slot].length == 0 {
+		return nil
+	}
+	last.next = slot
+	return &x.slots[slot]
 }
 
 func (x *nameTable) keep(slot, key *knownName) {

@@ -64,7 +64,7 @@ type Parser struct {
 	skipStrings   bool
 	storesStrings func() bool
 	unescaped     []byte
-	singly        bool // parseLine reads only one line
+	singly        bool // parseLine reads only one line, and each of its fields by itself
 
 	line      int  // the number of the line at hand
 	continued bool // the line before ended in a backslash, among its labels
@@ -198,7 +198,8 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		p.continued = data[end-1] == '\\'
 		return next, 1, errNoFields
 	}
-	if mistake == nil && !p.singly && p.allowed == nil && (again || end-at > shortFields) {
+	quick := mistake == nil && !p.singly && p.allowed == nil
+	if quick && again && end-at <= shortFields {
 		if left, lines := p.scan(p.devices.id(p.builder), len(data)-at); lines > 0 {
 			return len(data) - left, lines, nil
 		}
@@ -218,6 +219,9 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		return next, breaks, err
 	}
 	for breaks = 1; ; at++ {
+		if quick && end-at > shortFields {
+			at = p.readExpected(data[:end], at)
+		}
 		name, n, err := p.scanner.names.read(p.builder, p.request, data[at:end])
 		if n == 0 {
 			return malformed(cmp.Or(mistake, err))

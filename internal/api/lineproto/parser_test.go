@@ -13,11 +13,14 @@ import (
 )
 
 // parse feeds the body in chunks, and returns "line series t v" for each point and then "line reason" for each refusal.
-func parse(body string, opts Options, chunkBytes int) (out []string) {
+func parse(body string, opts Options, chunkBytes int) []string {
+	return parseBy(new(Parser), body, opts, chunkBytes)
+}
+
+func parseBy(p *Parser, body string, opts Options, chunkBytes int) (out []string) {
 	var (
 		b      batch.Builder
 		report batch.Report
-		p      Parser
 		held   []byte
 	)
 	p.Reset(&b, &report, opts)
