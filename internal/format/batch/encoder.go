@@ -38,11 +38,16 @@ func (e *encoder) reset(names *dictionary, points int) {
 	}
 }
 
-func (e *encoder) column(device []byte, newDevice bool, name NameID, t []int64, v []float64) {
+// indexOf returns a name's place in the Part, to which it adds the name if need be.
+func (e *encoder) indexOf(name NameID) uint32 {
 	if e.nameIndex[name] == none {
 		e.nameIndex[name], e.names = uint32(len(e.names)), append(e.names, name)
 	}
-	tag := uint64(e.nameIndex[name]) << flagBits
+	return e.nameIndex[name]
+}
+
+func (e *encoder) column(device []byte, newDevice bool, name NameID, t []int64, v []float64) {
+	tag := uint64(e.indexOf(name)) << flagBits
 	if newDevice {
 		tag |= flagDevice
 	}

@@ -48,6 +48,7 @@ type Reader struct {
 	plain   bool
 	names   []typedName
 	strings [][]byte
+	fields  []Field // scratch
 	err     error
 }
 
@@ -87,7 +88,7 @@ func (r *Reader) Close() {
 
 // Reset starts reading data. With nil it only lets go of the last.
 func (r *Reader) Reset(data []byte) {
-	*r = Reader{Column: Column{Device: r.Device[:0], T: r.spareT(), V: r.V[:0]}, SkipValues: r.SkipValues, names: r.names[:0]}
+	*r = Reader{Column: Column{Device: r.Device[:0], T: r.spareT(), V: r.V[:0]}, SkipValues: r.SkipValues, names: r.names[:0], fields: r.fields}
 	if data == nil {
 		clear(r.names[:cap(r.names)])
 		r.err = ErrDamaged
@@ -170,25 +171,6 @@ func (r *Reader) Next() bool {
 		r.V = r.AppendValues(r.V[:0])
 	}
 	return true
-}
-
-// SkipFields passes over columns that have the device and the one time of the column at hand, such as the other fields of
-// its line, and returns how many. Next may find more of them, and must be the next call.
-func (r *Reader) SkipFields() (n int) {
-	if len(r.T) != 1 || r.plain || r.Numbered {
-		return 0
-	}
-	rest, names := r.rest, uint64(len(r.names))
-	for ; ; n++ {
-		tag, tagSize := shortUvarint(rest)
-		size := packed.LoneSize(rest[tagSize:])
-		if tagSize == 0 || size == 0 || tag&(flagDevice|flagTimes) != 0 || tag>>flagBits >= names {
-			break
-		}
-		rest = rest[tagSize+size:]
-	}
-	r.rest, r.Ordinal = rest, r.Ordinal+uint32(n)
-	return n
 }
 
 // shortUvarint reads a number of one or two bytes, with no branch on which. Its size is zero for any other.

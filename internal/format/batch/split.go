@@ -26,6 +26,7 @@ type splitter struct {
 	heads                    []uint32 // the first strip of each column of that device
 
 	byName nameOrder
+	fields fieldList
 
 	order []timedIndex // the column at hand
 	t     []int64
@@ -55,7 +56,7 @@ func (b *Builder) Split(groups int) []Part { return b.SplitBy(cluster.ByHash(gro
 func (b *Builder) SplitBy(homes cluster.Homes) []Part {
 	homes = homes.OfParts()
 	s, groups := &b.splitter, homes.Count
-	s.byName.rank = s.byName.rank[:0]
+	s.byName.rank, s.fields.names = s.byName.rank[:0], s.fields.names[:0]
 	s.firstRow, s.nextRow = filled(s.firstRow, b.devices.len()), filled(s.nextRow, len(b.rows))
 	for r := len(b.rows) - 1; r >= 0; r-- {
 		d := b.rows[r].device
@@ -96,7 +97,13 @@ func (b *Builder) encode(parts []Part, first uint32, partCount int) {
 			continue
 		}
 		e, device := &encoders[number-first], b.devices.at(uint32(d))
-		for i, head := range b.linkColumns(uint32(d)) {
+		if at, ok := b.lineOf(uint32(d)); ok {
+			e.line(device, &s.fields, b.t[at:at+1], b.v[at:])
+			continue
+		}
+		heads := b.linkColumns(uint32(d))
+		b.noteFields(uint32(d), heads)
+		for i, head := range heads {
 			p := b.strips[head]
 			t, v, scratch := b.t[p.start:p.end], b.v[p.start:p.end], false
 			if len(t) > 1 || s.nextStrip[head] != none {

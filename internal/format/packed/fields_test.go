@@ -56,7 +56,7 @@ func TestConvertingKeepsEveryBitOrRefuses(t *testing.T) {
 		decimals := float64(int64(rng.Uint64())>>rng.IntN(64)) / math.Pow10(rng.IntN(14))
 		v := []float64{decimals, float64(float32(decimals)), math.Copysign(0, -1), math.MaxFloat64, 5e-324}[rng.IntN(5)]
 		var x [2]int64
-		from, _ := ReadIntegers(x[:], AppendValues(nil, []float64{-v, v}))
+		from := ReadIntegers(x[:], AppendValues(nil, []float64{-v, v}))
 		to := Kind(rng.IntN(lastKind + 1))
 		integer, ok := to.Convert(x[1], from)
 		if from.Value(x[1]) != v || ok && math.Float64bits(to.Value(integer)) != math.Float64bits(v) || !ok && (to == from || to == double) {

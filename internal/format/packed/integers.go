@@ -43,19 +43,22 @@ func (k Kind) Outweighs(other Kind) bool {
 	return k == double && other != double || other >= decimal && k > other+2
 }
 
-// ReadIntegers fills x from one block of values, which ValuesSize must have accepted, and returns their kind and its size.
-func ReadIntegers(x []int64, src []byte) (k Kind, size int) {
-	var first int64
+// FirstInteger returns that of a block of values, which ValuesSize must have accepted, and the place after it.
+func FirstInteger(src []byte) (k Kind, integer int64, next int) {
 	switch k = Kind(src[0] & lastKind); k {
 	case double:
-		first, size = int64(binary.LittleEndian.Uint64(src[1:])), 1+8
+		return k, int64(binary.LittleEndian.Uint64(src[1:])), 1 + 8
 	case single:
-		first, size = int64(int32(binary.LittleEndian.Uint32(src[1:]))), 1+4
+		return k, int64(int32(binary.LittleEndian.Uint32(src[1:]))), 1 + 4
 	default:
-		var zigzag uint64
-		zigzag, size = uvarint(src, 1)
-		first = vector.Unzigzag(zigzag)
+		zigzag, next := uvarint(src, 1)
+		return k, vector.Unzigzag(zigzag), next
 	}
+}
+
+// ReadIntegers fills x from such a block, and returns their kind.
+func ReadIntegers(x []int64, src []byte) Kind {
+	k, first, size := FirstInteger(src)
 	x[0] = first
 	width := widthOf(src[0] >> 4)
 	for i := 1; i < len(x); i, size = i+1, size+int(width) {
@@ -63,5 +66,5 @@ func ReadIntegers(x []int64, src []byte) (k Kind, size int) {
 			x[i] = int64(int32(x[i]))
 		}
 	}
-	return k, size
+	return k
 }

@@ -129,6 +129,19 @@ func appendBlock(dst []byte, values []float64) []byte {
 	return dst[:at]
 }
 
+// LoneRoom is what PutLone needs.
+const LoneRoom = 3 + 8 + 8
+
+// PutLone writes the block of one value at dst[at], and returns the place after it.
+func PutLone(dst []byte, at int, v float64) (next int) {
+	k, integer := shortDecimal(v)
+	if k == double {
+		return len(appendBlock(dst[:at], []float64{v}))
+	}
+	dst[at] = byte(k)
+	return putUvarint(dst, at+1, vector.Zigzag(integer))
+}
+
 // shortDecimal is kindOf for the usual lone value, which has up to three decimals. For any other it returns double.
 func shortDecimal(v float64) (Kind, int64) {
 	k := decimal + 3

@@ -19,10 +19,11 @@ const (
 // Coder makes rows. Its zero value is ready.
 type Coder struct {
 	span
-	order   []uint16 // the places, as they were added
-	columns []column // by place
-	t, x    []int64  // their times and integers
-	shared  bool     // all have the same times
+	order     []uint16 // the places, as they were added
+	columns   []column // by place; all beyond its length are zero
+	t, x      []int64  // their times and integers
+	lastTimes int      // where those of the last fragment begin
+	shared    bool     // all have the same times
 
 	expected expected
 	values   []uint64 // as the row lists them, like the next
@@ -59,27 +60,55 @@ func (c *Coder) Points() int { return len(c.x) }
 func (c *Coder) Empty() bool { return len(c.order) == 0 }
 
 // Reset takes out the fragments.
-func (c *Coder) Reset() { c.order, c.columns, c.t, c.x = c.order[:0], c.columns[:0], c.t[:0], c.x[:0] }
+func (c *Coder) Reset() {
+	clear(c.columns)
+	c.order, c.columns, c.t, c.x = c.order[:0], c.columns[:0], c.t[:0], c.x[:0]
+}
 
 // Add adds a fragment of under a block of different times, at a place below MaxPlaces that has none. t may be nil if the
-// last one has the same. Add returns the size of the block that values begins with.
-func (c *Coder) Add(place int, as series.Type, t []int64, values []byte) (size int) {
-	var col column
-	if c.Empty() {
-		c.span, c.shared, c.t, col.n = span{t[0], t[len(t)-1]}, true, append(c.t, t...), uint8(len(t))
-	} else if col = c.columns[c.order[len(c.order)-1]]; t != nil && !slices.Equal(t, c.timesOf(&col)) {
+// last one has the same.
+func (c *Coder) Add(place int, as series.Type, t []int64, values []byte) {
+	switch {
+	case t == nil:
+	case c.Empty():
+		c.span, c.shared, c.t, c.lastTimes = span{t[0], t[len(t)-1]}, true, append(c.t, t...), 0
+	case !c.shared || !slices.Equal(t, c.t):
 		c.widen(t[0], t[len(t)-1])
-		col.times, col.n = int32(len(c.t)), uint8(len(t))
-		c.shared, c.t = false, append(c.t, t...)
+		c.shared, c.lastTimes = false, len(c.t)
+		for _, at := range t { // they are few, and a call would cost more
+			c.t = append(c.t, at)
+		}
 	}
-	col.integers, col.as = int32(len(c.x)), as
-	c.x = slices.Grow(c.x, int(col.n))[:len(c.x)+int(col.n)]
-	col.kind, size = packed.ReadIntegers(c.x[col.integers:], values)
+	at, n := len(c.x), len(c.t)-c.lastTimes
+	c.x, c.order = lengthened(c.x, n)[:at+n], append(c.order, uint16(place))
+	c.reach(place)
+	c.columns[place] = column{times: int32(c.lastTimes), integers: int32(at), n: uint8(n), kind: packed.ReadIntegers(c.x[at:], values), as: as}
+}
+
+// reach makes room for the column of a place.
+func (c *Coder) reach(place int) {
 	if place >= len(c.columns) {
-		c.columns = append(c.columns, make([]column, place+1-len(c.columns))...)
+		c.columns = lengthened(c.columns, place+1-len(c.columns))[:place+1]
 	}
-	c.columns[place], c.order = col, append(c.order, uint16(place))
-	return size
+}
+
+// Field is a fragment of one point.
+type Field struct {
+	Place uint16
+	Type  series.Type
+	At    uint32 // where its block of values begins
+}
+
+// AddFields is Add for fields that have the one time of the last fragment.
+func (c *Coder) AddFields(fields []Field, data []byte) {
+	x, order, times := c.x, c.order, int32(c.lastTimes)
+	for _, f := range fields {
+		kind, integer, _ := packed.FirstInteger(data[f.At:])
+		c.reach(int(f.Place))
+		c.columns[f.Place] = column{times: times, integers: int32(len(x)), n: 1, kind: kind, as: f.Type}
+		x, order = append(x, integer), append(order, f.Place)
+	}
+	c.x, c.order = x, order
 }
 
 func (c *Coder) timesOf(col *column) []int64    { return c.t[col.times:][:col.n] }

@@ -182,7 +182,9 @@ func (s *Selection) addFragments(reader *placeReader, rows []Row) (read int) {
 
 // lengthened returns a list with at least so many more items.
 func lengthened[T any](list []T, more int) []T {
-	list = slices.Grow(list, more)
+	if len(list)+more > cap(list) {
+		list = slices.Grow(list, more)
+	}
 	return list[:cap(list)]
 }
 

@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -101,6 +103,45 @@ func TestARowNeedsItsReferenceWhole(t *testing.T) {
 				t.Errorf("after %s, %v has %v at %v", name, view.Series, view.V, view.T)
 			}
 		}
+	}
+}
+
+// A gateway of release 0.6.1 sends a device's columns as they came.
+func TestARowKeepsTheOrdinalsOfColumnsInAnyOrder(t *testing.T) {
+	part := func(changed string) batch.Part {
+		var b batch.Builder
+		for _, name := range strings.Split("abcdefghijkl", "") {
+			v := 1.0
+			if name == changed {
+				v = 2
+			}
+			b.AddColumn(testSeries[0].Device, name, []int64{1}, []float64{v}, 1)
+		}
+		part := b.Split(1)[0]
+		part.Data = bytes.Replace(part.Data, []byte("\x01b\x01c"), []byte("\x01c\x01b"), 1)
+		return part
+	}
+	s := withRows()
+	s.apply(&Begin{Define: namesOf(part(""))}, nil)
+	s.commit(s.logged(t, part("")))
+	if got := s.commit(s.logged(t, part("b"))).Receipt; !slices.Equal(got.Conflicts, []uint32{1}) || got.Replays != 11 {
+		t.Errorf("the receipt is %+v", got)
+	}
+}
+
+func TestIntegersOfAnyFieldInALineAreCheckedForFloatSeries(t *testing.T) {
+	part := func(last series.Type, at int64) batch.Part {
+		var b batch.Builder
+		for field := range 20 {
+			b.AddTyped(series.Series{Name: fmt.Sprint(field), Device: testSeries[0].Device}, last*series.Type(field%10/9), []int64{at}, []float64{1}, 1)
+		}
+		b.AddColumn(testSeries[2].Device, "wind", []int64{1, 2, 3}, []float64{0.1, 0.2, math.Pi}, 1)
+		return b.Split(1)[0]
+	}
+	s := withRows()
+	s.apply(&Write{}, part(series.Float, 1).Data)
+	if l, err := s.Lookups(part(series.Integer, 2).Data, nil); err != nil || !l.Write(WriteID{}, nil).Typed {
+		t.Errorf("the entry would not notice an emptied series: %v", err)
 	}
 }
 

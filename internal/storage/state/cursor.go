@@ -32,7 +32,7 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 	if c.roster == nil && !c.enter(true) {
 		c.place = x.place(c.device, unsafe.String(unsafe.SliceData(col.Name), len(col.Name))) // only compared
 	} else {
-		c.place = int(*c.roster.slot(c.number(x, col))) - 1
+		c.place = int(*c.roster.slot(c.number(x, col.NameIndex, col.Name))) - 1
 	}
 	if c.place < 0 {
 		return nil
@@ -40,14 +40,15 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 	return c.device.series[c.place]
 }
 
-func (c *cursor) number(x *index, col *batch.Column) uint32 {
-	if col.NameIndex >= len(c.names) {
-		c.names = append(c.names, make([]uint32, max(64, col.NameIndex+1))...)
+// number returns that of one of the part's names, or zero if no series has it.
+func (c *cursor) number(x *index, nameIndex int, name []byte) uint32 {
+	if nameIndex >= len(c.names) {
+		c.names = append(c.names, make([]uint32, max(64, nameIndex+1))...)
 	}
-	if c.names[col.NameIndex] == 0 {
-		c.names[col.NameIndex] = x.byName[string(col.Name)].number
+	if c.names[nameIndex] == 0 {
+		c.names[nameIndex] = x.byName[string(name)].number
 	}
-	return c.names[col.NameIndex]
+	return c.names[nameIndex]
 }
 
 func (c *cursor) findID(x *index, id uint32) *record {

@@ -15,7 +15,7 @@ import (
 
 const fleetDevices = 500
 
-// BenchmarkFleets times each step of 128 seconds' posts from 500 devices, with rows and without. The figures are
+// BenchmarkFleets times each step of 128 seconds' posts, of 0.8 s each, from 500 devices, with rows and without. The figures are
 // nanoseconds or bytes a point. A chart reads one series of each of 200 devices, or all series of three.
 func BenchmarkFleets(b *testing.B) {
 	for _, kind := range []string{"mixed", "scada", "wide", "lines"} {
@@ -69,7 +69,7 @@ func (r *fleetRun) write(f *fleet.Fleet, rows bool) {
 		part    batch.Part
 		entry   []byte
 	)
-	for at, step := int64(start-70e9), int64(70e9); at < start+128e9; at, step = at+step, 1e9 {
+	for at, step := int64(start-70e9), int64(70e9); at < start+128e9; at, step = at+step, 8e8 {
 		if at == start { // by now all series are known
 			r.seal()
 			clear(r.took)

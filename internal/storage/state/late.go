@@ -139,11 +139,16 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, short
 		if shortening && r != nil && at.roster == nil {
 			at.warm(&s.index, r, use{byName: true})
 		}
-		if late && r != nil && col.T[0] <= at.device.sealedLast && !l.isVacant(at.device, col.T, since) {
+		probed := late && r != nil && col.T[0] <= at.device.sealedLast && !l.isVacant(at.device, col.T, since)
+		if probed {
 			l.addColumn(r, reader, since)
 		}
-		if leading && late && r != nil && at.device.shelved.meets(col.T[0], col.T[len(col.T)-1]) {
+		cold := leading && late && r != nil && at.device.shelved.meets(col.T[0], col.T[len(col.T)-1])
+		if cold {
 			l.noteCold(r, reader)
+		}
+		if shortening && !short.failed && (col.NewDevice || !col.NewTimes) && !probed && !cold {
+			l.Columns += short.addFields(&s.index, reader, &at)
 		}
 	}
 	if leading {

@@ -90,6 +90,7 @@ type shortener struct {
 	roster *roster // of the columns in the coder, or nil
 	name   []byte  // of the last of those
 	coder  head.Coder
+	line   lineFields
 	record []byte
 	block  head.Block
 }
@@ -99,6 +100,7 @@ var shorteners = sync.Pool{New: func() any { return new(shortener) }}
 func newShortener(partBytes int, makesRows bool) *shortener {
 	sh := shorteners.Get().(*shortener)
 	sh.makesRows, sh.failed, sh.sequence = makesRows, false, head.Sequence{}
+	sh.line.known = sh.line.known[:0]
 	sh.numbered, sh.inStep = batch.NewNumberer(buffers.Get(max(partBytes, buffers.Smallest))), true
 	return sh
 }
