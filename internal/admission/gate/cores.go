@@ -15,8 +15,9 @@ type Cores struct {
 	// Brake, if set, is called as each turn begins: see tuning.Shares. Set it before the first.
 	Brake func()
 
-	rt    sched.Runtime
-	turns *Gate
+	rt       sched.Runtime
+	turns    *Gate
+	yielding yielding
 }
 
 // NewCores returns so many free ones.

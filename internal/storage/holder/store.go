@@ -132,6 +132,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	rest := func(worked time.Duration) {
 		_ = cfg.Background.Spend(context.Background(), pace.Repair, pace.Step{Core: worked})
+		_ = cfg.Turns.Yield(context.Background())
 	}
 	s := &Store{
 		cfg:           cfg,

@@ -118,7 +118,7 @@ func (d *draft) finish(ctx context.Context, w *Writer) (data []byte, err error) 
 		d.Ref.Stage = cluster.Finished
 	case w.job.Sift:
 		d.Ref.Stage = cluster.Finished
-		data, err = sift.FileOn(ctx, w.store.cfg.Runtime, w.job.Cores, data)
+		data, err = sift.FileOn(stepping{ctx, w}, w.store.cfg.Runtime, w.job.Cores, data)
 	default:
 		d.Ref.Stage = cluster.LacksTiers
 	}
@@ -148,10 +148,26 @@ func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v 
 	for from := 0; from < len(t) && err == nil; from += stepPoints {
 		to := min(from+stepPoints, len(t))
 		d.add(series, t[from:to], v[from:to])
-		err = ctx.Err()
+		err = w.step(ctx)
 	}
 	return err
 }
+
+// step comes between short parts of the work, and fails when ctx has ended. Merges pause here while queries queue.
+func (w *Writer) step(ctx context.Context) error {
+	if w.job.Use == space.Merge || w.job.Use == space.Purge {
+		return w.store.cfg.Turns.Yield(ctx)
+	}
+	return ctx.Err()
+}
+
+// stepping is the context in which tiers are built. That work asks for Err between its steps.
+type stepping struct {
+	context.Context
+	writer *Writer
+}
+
+func (s stepping) Err() error { return s.writer.step(s.Context) }
 
 // Copy is Add for all of a series' points, which are a run in the job's format. It keeps the run's tier, and checks nothing.
 func (w *Writer) Copy(ctx context.Context, span cluster.Span, series uint32, run *slice.Run) error {
@@ -170,7 +186,7 @@ func (w *Writer) Copy(ctx context.Context, span cluster.Span, series uint32, run
 	if run.HasTier() {
 		d.tiers++
 	}
-	return ctx.Err()
+	return w.step(ctx)
 }
 
 // draftFor returns the file that takes a series' next points.

@@ -1,11 +1,13 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -24,6 +26,8 @@ const (
 	latePoints     = 96 << 10
 	lateAgedPoints = 4 << 10
 	lateAge        = 5 * time.Second
+	// latestSealPercent is how full a head may get while its seal is put off.
+	latestSealPercent = 85
 )
 
 // sealer decides when the head goes into files.
@@ -33,10 +37,11 @@ type sealer struct {
 	seen      state.Counters
 	changedAt time.Duration
 	headSince time.Duration
+	dueSince  time.Duration         // of a seal that queries put off, or zero
 	failure   atomic.Pointer[error] // of the last seal
 }
 
-// sooner takes up to a quarter off a size, by a measure of the group's own. All groups fill at one rate, and
+// sooner takes up to a quarter off a size or a time, by a measure of the group's own. All groups fill at one rate, and
 // would otherwise all seal, and later all compact, in the same few seconds.
 func sooner(size int64, group cluster.GroupID) int64 {
 	return size - size*int64(bits.Reverse8(uint8(group)))/1024
@@ -59,14 +64,14 @@ func (r *replica) burstEnd() time.Duration {
 func (r *replica) sealDue() bool {
 	s, now, stats := &r.sealer, r.svc.Runtime.Now(), r.state.Stats()
 	if s.seen.HeadPoints == 0 || stats.LastSeal != s.seen.LastSeal {
-		s.headSince = now
+		s.headSince, s.dueSince = now, 0
 	}
 	if stats.HeadPoints != s.seen.HeadPoints || r.svc.Host.Woken() { // a pause is not the end of a burst
 		s.changedAt = now
 	}
 	s.seen = stats
 	age := now - s.headSince
-	if stats.HeadPoints > 0 && age >= r.svc.Tuning.SealAge {
+	if stats.HeadPoints > 0 && age >= time.Duration(sooner(int64(r.svc.Tuning.SealAge), r.group)) && !r.putOffSeal(stats) {
 		return true
 	}
 	// The log that holds the head can go once it is sealed.
@@ -80,10 +85,19 @@ func (r *replica) sealDue() bool {
 	if r.scatter.isScattered() { // a seal then makes a file in each window, and most queries meet only some of the points
 		late, age = late/scatteredWindows, age/scatteredWindows
 	}
-	return r.headIsLarge(stats) || r.scatter.wantsSeal() ||
-		stats.HeadPoints >= burstPoints && now-s.changedAt >= r.burstEnd() && stats.HeadPoints >= runPoints*series/4 ||
-		late >= max(latePoints, 8*series) ||
-		late >= max(lateAgedPoints, series) && age >= lateAge
+	if r.scatter.wantsSeal() || late >= max(latePoints, 8*series) || late >= max(lateAgedPoints, series) && age >= lateAge {
+		return true
+	}
+	burstEnded := stats.HeadPoints >= burstPoints && now-s.changedAt >= r.burstEnd() && stats.HeadPoints >= runPoints*series/4
+	return (r.headIsLarge(stats) || burstEnded) && !r.putOffSeal(stats)
+}
+
+// putOffSeal reports whether a seal that is due should wait for a burst of queries. The head must have room for that.
+func (r *replica) putOffSeal(stats state.Counters) bool {
+	s, now := &r.sealer, r.svc.Runtime.Now()
+	s.dueSince = cmp.Or(s.dueSince, now)
+	patience := time.Duration(sooner(int64(gate.MostYield), r.group))
+	return now-s.dueSince < patience && r.headHasRoom(stats.HeadBytes*100/latestSealPercent) && r.svc.Turns.QueriesQueue()
 }
 
 func (r *replica) sealAll(ctx context.Context) error {
