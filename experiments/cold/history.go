@@ -23,7 +23,7 @@ func store(t []int64, v []float64) *history {
 	for len(t) > 0 {
 		length := *window * day
 		n := slice.Search(t, origin+((t[0]-origin)/length+1)*length)
-		var b slice.Builder
+		b := slice.Builder{Format: *format}
 		b.Add(1, t[:n], v[:n])
 		data := b.Finish()
 		if began, size := time.Now(), len(data); !*plain {
@@ -74,7 +74,7 @@ func (h *history) draw(spec *stitch.Spec, cold bool) (cost tally) {
 			must(0, jobs[0].Accept(step.Piece, must(w.Answer(nil, spec, step.Question))))
 			longest = max(longest, cost.waits)
 			m := w.Part.Misses()
-			cost.edge, cost.mean, cost.whole = cost.edge+m.Edge, cost.mean+m.Mean, cost.whole+m.Whole
+			cost.edge, cost.mean, cost.whole = cost.edge+m.Edge+m.Times, cost.mean+m.Mean, cost.whole+m.Whole
 		}
 		cost.chain += longest
 		for _, d := range disks {

@@ -24,7 +24,7 @@ type Guess struct {
 
 // Guesses is LTTB in floating point, over some points of each bucket. It proves nothing: each pick depends on the one
 // before, so the chain is kept as short as can be, and the caller checks all its links at once afterwards.
-// No bucket starts or ends earlier than the one before, and no two times may differ by 2^63 or more.
+// No two times may differ by 2^63 or more.
 type Guesses struct {
 	OriginT, AnchorT int64
 	OriginV, AnchorV float64 // scaled
@@ -57,6 +57,10 @@ func (g *Guesses) Run(buckets []Guess) int {
 }
 
 func (g *Guesses) suitsAVX2(buckets []Guess) bool {
-	last := buckets[len(buckets)-1].T
-	return max(g.OriginT, g.AnchorT, last[len(last)-1])-min(g.OriginT, g.AnchorT, buckets[0].T[0]) < longestAVX2
+	first, last := min(g.OriginT, g.AnchorT), max(g.OriginT, g.AnchorT)
+	for k := range buckets {
+		t := buckets[k].T
+		first, last = min(first, t[0]), max(last, t[len(t)-1])
+	}
+	return last-first < longestAVX2
 }

@@ -228,7 +228,7 @@ TEXT ·ranksAsm(SB), NOSPLIT, $0-56
 	RET
 
 // Y5 is the sum so far. As for stepwise groups, it sums pairs and takes the odd numbers off again.
-TEXT ·accumulateAsm(SB), NOSPLIT, $0-16
+TEXT ·accumulate256(SB), NOSPLIT, $0-16
 	MOVQ  x+0(FP), SI
 	MOVQ  n+8(FP), CX
 	VPXOR X5, X5, X5

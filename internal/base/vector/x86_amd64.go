@@ -258,8 +258,19 @@ func guess512(chain *Guesses, buckets *Guess, n int) (made int)
 //go:noescape
 func guess256(chain *Guesses, buckets *Guess, n int) (made int)
 
+func accumulateAsm(x *int64, n int) {
+	if tier == AVX512 {
+		accumulate512(x, n)
+	} else {
+		accumulate256(x, n)
+	}
+}
+
 //go:noescape
-func accumulateAsm(x *int64, n int)
+func accumulate512(x *int64, n int)
+
+//go:noescape
+func accumulate256(x *int64, n int)
 
 // largestAsm returns bits that begin as those of the greatest magnitude do.
 //

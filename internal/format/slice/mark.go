@@ -99,6 +99,7 @@ func (p *SievePage) markTime(m *Mark, t int64) {
 	m.Block, m.Rank, m.Doubt = b, min(i+1+int(guess), j), int(p.warps[b])+1
 	m.Until = t
 	p.place(m)
+	p.rankInLink(m)
 	p.estimate(m)
 }
 

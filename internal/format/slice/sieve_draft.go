@@ -15,7 +15,9 @@ type SieveDraft struct {
 	// Slopes has a range for each GroupBlocks blocks, in value per nanosecond. Low above High serves no slope.
 	Slopes     []Slopes
 	Candidates []int32 // ascending, and at most MaxGroupCandidates in a group
-	Details    []DetailDraft
+	// Links is empty, or has the link from each candidate to the next. The last has one only if it is the last point.
+	Links   []LinkKind
+	Details []DetailDraft
 }
 
 // Slopes is a range of slopes, as SlopesAround gives it.
@@ -89,7 +91,11 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 	// The sums count from a value that is not a sentinel.
 	base := median([]float64{d.V[0], d.V[len(d.V)/4], d.V[len(d.V)/2], d.V[len(d.V)*3/4], d.V[len(d.V)-1]})
 	b := le.AppendUint64(le.AppendUint64(le.AppendUint64(w.data, uint64(d.T[0])), uint64(d.Next)), uint64(step))
-	b = le.AppendUint16(appendFloat(b, base), uint16(len(d.Candidates)))
+	count := uint16(len(d.Candidates))
+	if len(d.Links) > 0 {
+		count |= flagLinks
+	}
+	b = le.AppendUint16(appendFloat(b, base), count)
 	for _, s := range d.Slopes {
 		b = le.AppendUint32(b, math.Float32bits(s.Low)>>16|math.Float32bits(s.High)&^math.MaxUint16)
 	}
@@ -98,7 +104,7 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 	w.offsets.reset(len(d.V), blockLen)
 	for k := range blocks {
 		i, j := k*blockLen, min(len(d.V), (k+1)*blockLen)
-		if w.offsets.add(d.V[i:j], vector.Scale, base*vector.Scale) && isLevel(d.V[max(0, i-1):j]) {
+		if w.offsets.add(d.V[i:j], vector.Scale, base*vector.Scale) && len(d.Links) == 0 && isLevel(d.V[max(0, i-1):j]) {
 			levelBytes, level[k/8] = 1+k/8, level[k/8]|1<<(k%8)
 		}
 	}
@@ -242,6 +248,13 @@ func (w *SieveWriter) appendCandidates(b []byte, d *SieveDraft, even bool) []byt
 		count, next := d.block(first, blockLen)
 		t[k], v[k] = d.T[i], d.V[i]
 		places[k] = int64(int(i) - first - guessPlace(t[k]-d.T[first], paceOf(count, d.T[first], next)))
+	}
+	if len(d.Links) > 0 {
+		links := make([]int64, n)
+		for k, kind := range d.Links {
+			links[k] = int64(kind)
+		}
+		b = w.encoder.appendIntegers(b, links)
 	}
 	if !even {
 		b = w.encoder.appendIntegers(b, places)

@@ -36,8 +36,9 @@ type SievePage struct {
 	first, n            int // the run's points that it covers
 	blocks              int
 	bits                uint8
-	start, next         int64 // the time of the first point, and of the one after the last
-	step                int64 // zero unless the times are evenly spaced
+	start, next         int64   // the time of the first point, and of the one after the last
+	step                int64   // zero unless the times are evenly spaced
+	pace                float64 // one over such a step
 	base                float64
 	slopes              [PageBlocks / GroupBlocks]struct{ low, high float64 } // scaled
 	level               [PageBlocks / 8]byte
@@ -53,6 +54,8 @@ type SievePage struct {
 	warps     [PageBlocks]int32     // how many points a guess at a rank from those can be off, less one
 	places    []int32               // how far each candidate's index in its block is from that guess
 
+	links []int32 // a LinkKind for each candidate, or none
+
 	code       detailCode
 	keys, ends []int32
 	details    []byte
@@ -60,9 +63,6 @@ type SievePage struct {
 
 // Origin returns the time and the scaled value from which the page's sums count.
 func (p *SievePage) Origin() (t int64, v float64) { return p.start, p.base }
-
-// Blocks returns the number of blocks.
-func (p *SievePage) Blocks() int { return p.blocks }
 
 func (p *SievePage) firstOf(b int) int64 {
 	if p.step == 0 {
@@ -87,8 +87,25 @@ func (p *SievePage) Serves(a, b int, low, high float64) bool {
 	return true
 }
 
-// LevelAt reports whether every point of the blocks [a, b] is known to have the value v.
-func (p *SievePage) LevelAt(a, b int, v float64) bool {
+// BlocksBetween returns the first and last of the page's blocks that the points between two marks touch. A mark of
+// another page stands for this one's start or end.
+func (p *SievePage) BlocksBetween(from, to *Mark) (a, b int) {
+	b = p.blocks - 1
+	if from.Page == p.index {
+		a = from.Block
+	}
+	if to.Page == p.index {
+		b = to.Block
+	}
+	return a, b
+}
+
+// LevelAt reports whether all the page's points between two marks are known to have the value v.
+func (p *SievePage) LevelAt(from, to *Mark, v float64) bool {
+	if len(p.links) > 0 {
+		return p.IsOnLine(&Link{V: v}, from, to)
+	}
+	a, b := p.BlocksBetween(from, to)
 	for k := a; k <= b; k++ {
 		if p.level[k/8]>>(k%8)&1 == 0 {
 			return false
@@ -151,7 +168,7 @@ func (p *SievePage) decode(c *cursor) bool {
 		return false
 	}
 	p.start, p.next, p.step = int64(le.Uint64(head)), int64(le.Uint64(head[8:])), int64(le.Uint64(head[16:]))
-	p.base = float(head[24:]) * vector.Scale
+	p.base, p.pace = float(head[24:])*vector.Scale, 1/float64(max(p.step, 1))
 	for k := range groups {
 		s := le.Uint32(head[sieveHeadSize+4*k:])
 		p.slopes[k].low = float64(math.Float32frombits(s<<16)) * vector.Scale
@@ -195,11 +212,19 @@ func (p *SievePage) decodeDetails(c *cursor) bool {
 	return true
 }
 
-func (p *SievePage) decodeCandidates(c *cursor, n int) bool {
+func (p *SievePage) decodeCandidates(c *cursor, count int) bool {
+	n := count &^ flagLinks
 	if n > MaxGroupCandidates*PageBlocks/GroupBlocks {
 		return false
 	}
 	p.T, p.V, p.places = resized(p.T, n+vector.RankWindow)[:n], resized(p.V, n), resized(p.places, n)
+	p.links = p.links[:0]
+	if count&flagLinks != 0 {
+		p.links = resized(p.links, n)
+		if n == 0 || !c.smallColumn(p.links, p.T) {
+			return false
+		}
+	}
 	if n > 0 && (p.step == 0 && !c.smallColumn(p.places, p.T) || !c.points(p.T, p.V)) {
 		return false
 	}

@@ -37,9 +37,12 @@ type Misses struct {
 	Edge  int // the pick may lie where an edge cuts a block
 	Mean  int // the next bucket's mean was too vague
 	Whole int // the bucket is too short, or its line too steep
+
+	// Times counts the reads for times in level links, which no sieve has, and TimedPoints the points that they brought.
+	Times, TimedPoints int
 }
 
-// Total returns all the misses.
+// Total returns all the misses but those for times.
 func (m Misses) Total() int { return m.Edge + m.Mean + m.Whole }
 
 // Misses returns the misses since Reset.

@@ -2,7 +2,6 @@ package sample
 
 import (
 	"math"
-	"slices"
 
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -22,9 +21,18 @@ type batch struct {
 
 	ends    [batchLen + 2]int // as a share's
 	marks   [batchLen + 2]slice.Mark
+	links   [batchLen + 2]edgeLink // at each mark
 	guesses [batchLen]vector.Guess
 	sums    [batchLen]nextSums
-	joined  columns // the candidates of the bucket that lies in both pages
+	states  [batchLen]guessState
+	joined  columns // the points of those guesses that are not just a page's candidates
+}
+
+// guessState is what a batch knows of a bucket beyond its guess. The arrays are for its start and its end.
+type guessState struct {
+	straight bool    // it and the next bucket lie on the line of the link in which it starts
+	untimed  [2]bool // the nearest rival stands for the point at the edge
+	detailed [2]bool // a detail has been added
 }
 
 // siftBatches makes picks from the first bucket on, whose only share is own. It returns how many, which is never all,
@@ -73,9 +81,20 @@ func (b *batch) fill(p *Part, edges []int) int {
 	if !b.isServed(0) {
 		return 0
 	}
+	for k := range 2 {
+		b.links[k].set(b.pageOf(&b.marks[k]), &b.marks[k])
+	}
 	originT, originV := b.pages[0].Origin()
+	b.joined = b.joined.slice(0, 0)
 	for k, edge := range edges[:min(len(edges), batchLen)] {
-		if !b.mark(p, k+2, edge) || !b.isServed(k+1) || !b.setCandidates(k) {
+		if !b.mark(p, k+2, edge) || !b.isServed(k+1) {
+			return k
+		}
+		b.states[k] = guessState{straight: b.links[k].found && b.isStraight(k)}
+		if b.isSureTie(k) {
+			continue
+		}
+		if !b.setCandidates(k) {
 			return k
 		}
 		s, from, to := &b.sums[k], &b.marks[k+1], &b.marks[k+2]
@@ -102,6 +121,7 @@ func (b *batch) mark(p *Part, k, edge int) bool {
 	}
 	for {
 		if edge >= 0 && page.MarkRank(m, b.ends[k]) || edge < 0 && page.MarkTime(m, p.sifting.timed[^edge].time) {
+			b.links[k].set(page, m)
 			return true
 		}
 		if page == b.pages[1] {
@@ -112,70 +132,104 @@ func (b *batch) mark(p *Part, k, edge int) bool {
 	}
 }
 
-// setCandidates gives bucket k the candidates of all the blocks that it touches.
-func (b *batch) setCandidates(k int) bool {
-	g, from, to := &b.guesses[k], &b.marks[k], &b.marks[k+1]
-	page := b.pageOf(from)
-	if from.Page == to.Page {
-		g.T, g.V, g.To = page.T[from.First:to.End], page.V[from.First:to.End], to.Next-from.First
-	} else {
-		b.joined = b.joined.slice(0, 0).join(columns{page.T[from.First:], page.V[from.First:]})
-		g.To = len(b.joined.t) + to.Next
-		b.joined = b.joined.join(columns{b.pages[1].T[:to.End], b.pages[1].V[:to.End]})
-		b.joined = columns{slices.Grow(b.joined.t, vector.GuessStep), slices.Grow(b.joined.v, vector.GuessStep)}
-		g.T, g.V = b.joined.t, b.joined.v
+// isStraight reports whether bucket k, which starts in a link, and the next lie on that link's line.
+func (b *batch) isStraight(k int) bool {
+	link, from, to := &b.links[k].Link, &b.marks[k], &b.marks[k+2]
+	if to.Page == from.Page {
+		return to.Next == from.Next || b.links[k+1].found && b.pageOf(from).IsOnLine(link, from, to)
 	}
-	g.From = from.Next - from.First
-	return len(g.T) > 0 && len(g.T) <= vector.MaxBucket
+	return b.pages[0].IsOnLine(link, from, to) && b.pages[1].IsOnLine(link, from, to)
 }
 
+// isSureTie reports whether bucket k is straight, and its anchor on that line whichever point of the bucket before it is.
+func (b *batch) isSureTie(k int) bool { return k > 0 && b.states[k].straight && b.states[k-1].straight }
+
 func (b *batch) pick(p *Part, picks []Point, edges []int, anchor Point) {
+	var l line
 	guessed := 0 // the guesses before this one follow from the true picks
-	for k := range picks {
+	for k := 0; k < len(picks); {
+		if b.states[k].straight && (b.isSureTie(k) || b.links[k].Meets(anchor.T, anchor.V)) {
+			anchor = b.first(p, k) // no point has any area
+			picks[k], k, guessed = anchor, k+1, 0
+			continue
+		}
 		if k >= guessed {
-			chain := vector.Guesses{OriginT: b.sums[k].OriginT, OriginV: b.sums[k].OriginV, AnchorT: anchor.T, AnchorV: anchor.V * vector.Scale}
-			guessed = k + 1 + chain.Run(b.guesses[k:len(picks)])
+			guessed = b.guess(k, len(picks), anchor)
 		}
 		g := &b.guesses[k]
-		if guess := (Point{g.T[g.Pick], g.V[g.Pick]}); b.isProved(k, anchor) {
+		guess := Point{g.T[g.Pick], g.V[g.Pick]}
+		b.setLine(&l, k, anchor)
+		served, inside := b.serves(k, &l), g.From <= g.Pick && g.Pick < g.To
+		switch {
+		case served && inside && isProved(g, &l):
 			anchor = guess
-		} else {
-			s := &p.sifting
-			s.own, s.next = append(s.own[:0], share{}), append(s.next[:0], share{})
-			b.share(&s.own[0], k)
-			b.share(&s.next[0], k+1)
-			anchor = p.pickSifted(anchor, ahead{i: edges[k+1], j: edges[k+2]})
+		case served && !inside && b.openEdge(p, k, &l):
+			guessed = 0
+			continue
+		default:
+			anchor = b.search(p, k, anchor, ahead{i: edges[k+1], j: edges[k+2]})
 			if anchor.T != guess.T {
-				guessed = k + 1
+				guessed = 0
 			}
 		}
 		picks[k] = anchor
+		k++
 	}
 }
 
-// isProved reports whether bucket k's guess is inside it, and by lemma 1 or 2 farther than every other candidate.
-func (b *batch) isProved(k int, anchor Point) bool {
-	g, s, from, to := &b.guesses[k], &b.sums[k], &b.marks[k], &b.marks[k+1]
-	if g.Pick < g.From || g.Pick >= g.To {
-		return false
+// guess guesses picks from bucket k on, as far as the next straight one or the end. It returns the bucket after the last.
+func (b *batch) guess(k, end int, anchor Point) int {
+	stop := k + 1
+	for stop < end && !b.states[stop].straight {
+		stop++
 	}
-	// Move the sums' origin to the anchor, as the guess did.
-	t, v := float64(anchor.T-s.OriginT), anchor.V*vector.Scale-s.OriginV
-	s.TErr += (math.Abs(s.T) + s.N*math.Abs(t)) * epsilon
-	s.VErr += (math.Abs(s.V)+s.N*math.Abs(v))*epsilon + tiny
-	s.T, s.V, s.OriginT, s.OriginV = g.Run, g.Rise, anchor.T, anchor.V*vector.Scale
-	for i := range s.loose {
-		s.loose[i].t, s.loose[i].v = s.loose[i].t-t, s.loose[i].v-v
+	chain := vector.Guesses{OriginT: b.sums[k].OriginT, OriginV: b.sums[k].OriginV, AnchorT: anchor.T, AnchorV: anchor.V * vector.Scale}
+	return min(k+1+chain.Run(b.guesses[k:stop]), stop)
+}
+
+// search returns bucket k's pick by the general search.
+func (b *batch) search(p *Part, k int, anchor Point, next ahead) Point {
+	s := &p.sifting
+	s.own, s.next = append(s.own[:0], share{}), append(s.next[:0], share{})
+	b.share(&s.own[0], k)
+	b.share(&s.next[0], k+1)
+	return p.pickSifted(anchor, next)
+}
+
+// setLine sets l to the line of bucket k's guess. It moves the sums' origin to the anchor, as the guess did.
+func (b *batch) setLine(l *line, k int, anchor Point) {
+	g, s := &b.guesses[k], &b.sums[k]
+	l.T, l.V = anchor.T, anchor.V*vector.Scale
+	t, v := float64(l.T-s.OriginT), l.V-s.OriginV
+	runErr := s.TErr + (math.Abs(s.T)+s.N*math.Abs(t))*epsilon
+	riseErr := s.VErr + (math.Abs(s.V)+s.N*math.Abs(v))*epsilon + tiny
+	if s.loose[0].points == 0 && s.loose[1].points == 0 {
+		l.Slope, l.doubt = slopeOf(s.N, g.Run, runErr, g.Rise, riseErr)
+		return
 	}
-	l := s.line()
+	moved := *s
+	moved.OriginT, moved.OriginV, moved.T, moved.V, moved.TErr, moved.VErr = l.T, l.V, g.Run, g.Rise, runErr, riseErr
+	for i := range moved.loose {
+		moved.loose[i].t, moved.loose[i].v = s.loose[i].t-t, s.loose[i].v-v
+	}
+	*l = moved.line()
+}
+
+// serves reports whether bucket k was sifted for all of a line's slopes. Without a bound on those, the guess means nothing.
+func (b *batch) serves(k int, l *line) bool {
+	from, to := &b.marks[k], &b.marks[k+1]
 	low, high := l.slopes(l.doubt)
-	if from.Page == to.Page {
-		if !b.pageOf(from).Serves(from.Block, to.Block, low, high) {
-			return false
-		}
-	} else if !b.pages[0].Serves(from.Block, slice.PageBlocks-1, low, high) || !b.pages[1].Serves(0, to.Block, low, high) {
+	switch {
+	case l.doubt > math.MaxFloat64:
 		return false
+	case from.Page == to.Page:
+		return b.pageOf(from).Serves(from.Block, to.Block, low, high)
 	}
+	return b.pages[0].Serves(from.Block, slice.PageBlocks-1, low, high) && b.pages[1].Serves(0, to.Block, low, high)
+}
+
+// isProved reports whether lemma 1 or 2 puts a guess's pick beyond all its other points.
+func isProved(g *vector.Guess, l *line) bool {
 	reach := l.reachOf(g.T[0], g.T[len(g.T)-1])
 	return g.Top*(1-0x1p-39)-g.Second > 2.001*g.Run*l.slop(reach) || l.leadsAll(g.T, g.V, g.Pick, reach)
 }

@@ -16,7 +16,7 @@ type sifting struct {
 
 	own, next []share // of the bucket to pick from, and of the one after it
 	batch     *batch
-	detail    *slice.Detail
+	decoded   *slice.Detail
 	cuts      []cut
 	plain     Sum
 	refined   bool // the line no longer comes from the sieves alone
@@ -27,6 +27,8 @@ type cut struct {
 	*share
 	kind  slice.DetailKind
 	rival Point // that candidate
+	// If inLink, the cut is only the bucket's first or last point, whose time no sieve has. The rival lies beyond it on its level.
+	inLink bool
 }
 
 // siftsBetween reports whether any point between two edges is in a group that uses a sieve.
@@ -110,6 +112,9 @@ func (p *Part) refine() {
 		return
 	}
 	p.sifting.refined = true
+	if p.learnFromLinks() {
+		return
+	}
 	p.sifting.misses.Mean++
 	for k := range p.sifting.next {
 		if c := &p.sifting.next[k]; c.sifted {
@@ -241,19 +246,6 @@ func (s *source) page(index int) *slice.SievePage {
 	return page
 }
 
-// blocksIn returns a page, and the first and last of its blocks that the share touches.
-func (s *share) blocksIn(index int) (page *slice.SievePage, a, b int) {
-	page = s.page(index)
-	b = page.Blocks() - 1
-	if index == s.to.Page {
-		b = s.to.Block
-	}
-	if index == s.from.Page {
-		a = s.from.Block
-	}
-	return page, a, b
-}
-
 func (s *share) addTo(o *nextSums) {
 	for index := s.from.Page; index <= s.to.Page; index++ {
 		o.add(s.page(index), index, &s.from, &s.to)
@@ -265,7 +257,7 @@ func (p *Part) nextIsLevel() bool {
 	for k := range p.sifting.next {
 		s := &p.sifting.next[k]
 		for index := s.from.Page; index <= s.to.Page; index++ {
-			if page, a, b := s.blocksIn(index); !page.LevelAt(a, b, p.search.anchor.V) {
+			if !s.page(index).LevelAt(&s.from, &s.to, p.search.anchor.V) {
 				return false
 			}
 		}
@@ -277,7 +269,8 @@ func (p *Part) nextIsLevel() bool {
 func (s *share) serves(l *line, doubt float64) bool {
 	low, high := l.slopes(doubt)
 	for index := s.from.Page; index <= s.to.Page; index++ {
-		if page, a, b := s.blocksIn(index); !page.Serves(a, b, low, high) {
+		page := s.page(index)
+		if a, b := page.BlocksBetween(&s.from, &s.to); !page.Serves(a, b, low, high) {
 			return false
 		}
 	}
@@ -314,6 +307,8 @@ func (p *Part) gatherShare(own *share) {
 			p.offer(page.T[a:end], page.V[a:end])
 		}
 	}
+	p.gatherEdge(own, 0)
+	p.gatherEdge(own, slice.Ending)
 }
 
 // gatherSpan searches the leaves, or for many points the pyramid.
@@ -363,12 +358,16 @@ func (s *search) prune() {
 // findCuts looks at the candidates that the share's edges cut off from their blocks.
 func (p *Part) findCuts(own *share) {
 	page := own.page(own.from.Page)
-	for k := own.from.First; k < own.from.Next; k++ {
-		p.addCuts(own, 0, Point{page.T[k], page.V[k]})
+	if !page.LinksAfter(&own.from) {
+		for k := own.from.First; k < own.from.Next; k++ {
+			p.addCuts(own, 0, Point{page.T[k], page.V[k]})
+		}
 	}
 	page = own.page(own.to.Page)
-	for k := own.to.Next; k < own.to.End; k++ {
-		p.addCuts(own, slice.Ending, Point{page.T[k], page.V[k]})
+	if !page.LinksBefore(&own.to) {
+		for k := own.to.Next; k < own.to.End; k++ {
+			p.addCuts(own, slice.Ending, Point{page.T[k], page.V[k]})
+		}
 	}
 }
 
@@ -377,10 +376,10 @@ func (p *Part) addCuts(own *share, edge slice.DetailKind, rival Point) {
 	since, offset := s.line.locate(rival)
 	slop := math.Abs(offset)*2*epsilon + s.line.slop(math.Abs(since)*(1+epsilon)+1)
 	if offset+slop >= s.floor {
-		p.sifting.cuts = append(p.sifting.cuts, cut{own, edge, rival})
+		p.sifting.cuts = append(p.sifting.cuts, cut{share: own, kind: edge, rival: rival})
 	}
 	if slop-offset >= s.floor {
-		p.sifting.cuts = append(p.sifting.cuts, cut{own, edge | slice.Below, rival})
+		p.sifting.cuts = append(p.sifting.cuts, cut{share: own, kind: edge | slice.Below, rival: rival})
 	}
 }
 
@@ -393,6 +392,12 @@ func (p *Part) openCuts() {
 			if c.share == nil || len(s.list.t) > 0 && s.line.beats(s.list.at(0), c.rival) {
 				continue
 			}
+			if c.inLink {
+				if inLeaves {
+					p.offerPoint(p.readEdge(c.share, c.kind))
+				}
+				continue
+			}
 			sameKind := ^slice.DetailKind(0)
 			if inLeaves {
 				p.openLeaves(c)
@@ -401,7 +406,7 @@ func (p *Part) openCuts() {
 				continue
 			}
 			for i, o := range p.sifting.cuts {
-				if o.share == c.share && (o.kind^c.kind)&sameKind == 0 {
+				if o.share == c.share && (o.kind^c.kind)&sameKind == 0 && !o.inLink {
 					p.sifting.cuts[i].share = nil
 				}
 			}
@@ -418,18 +423,22 @@ func (c cut) mark() *slice.Mark {
 
 func (p *Part) openDetail(c cut) (found bool) {
 	p.makeRoom()
-	if p.sifting.detail == nil {
-		p.sifting.detail = new(slice.Detail)
+	m := c.mark()
+	d, found := p.detail(c.page(m.Page), m, c.kind)
+	if found {
+		p.offer(d.T, d.V)
 	}
-	m, d := c.mark(), p.sifting.detail
-	page := c.page(m.Page)
-	found, err := page.Detail(d, m, c.kind)
+	return found
+}
+
+// detail returns what a detail of a mark's block has inside the bucket. The next call overwrites it.
+func (p *Part) detail(page *slice.SievePage, m *slice.Mark, kind slice.DetailKind) (_ *slice.Detail, found bool) {
+	if p.sifting.decoded == nil {
+		p.sifting.decoded = new(slice.Detail)
+	}
+	found, err := page.Detail(p.sifting.decoded, m, kind)
 	must(err)
-	if !found {
-		return false
-	}
-	p.offer(d.T, d.V)
-	return true
+	return p.sifting.decoded, found
 }
 
 func (p *Part) openLeaves(c cut) {

@@ -15,6 +15,8 @@ type source struct {
 	loose            columns
 	size             int
 	missed, missedTo int   // how often its sieve has needed leaves, and the last point that it did
+	readFrom, readTo int   // the points that its last miss asked for
+	timedTo          int   // the end of those last asked for to learn a link's times
 	streamed         bool  // its leaves have been asked for
 	atHand           bool  // its leaves were read to find its ends
 	tall             bool  // whether it has a pyramid
@@ -151,19 +153,30 @@ func (s *source) readLeaves(i, j int) bool {
 	if s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*s.price() {
 		return false
 	}
+	s.miss(i, j)
+	return true
+}
+
+// miss starts to read the points [i, j) of a source that uses its sieve.
+func (s *source) miss(i, j int) {
+	if s.readFrom <= i && j <= s.readTo {
+		return
+	}
 	if i > s.missedTo+slice.LeafLen {
 		s.missed++
 	}
 	// The writer's trial charts may have been unlike this one. So the rest is read whole once the misses come too thick, or
 	// have cost as much as that would.
-	s.missedTo = j
+	s.missedTo, s.readFrom, s.readTo = j, i, j
 	worth := s.missBytes() / s.run.LeafBytesPerPoint() // of a miss, in points
 	if float64(s.missed-patientMisses)*worth > float64(j-s.from) || float64(s.missed-1)*worth > float64(s.to-j) {
-		s.open().ReadAhead(0, i, max(j, s.to))
+		s.readTo = max(j, s.to)
+		s.open().ReadAhead(0, i, s.readTo)
+	} else if float64(j-i)*s.run.LeafBytesPerPoint() > 4*s.price() {
+		s.open().ReadAhead(0, i, j)
 	} else {
 		s.open().ReadStrayAhead(i, j)
 	}
-	return true
 }
 
 func (s *source) time(i int) int64 { return s.point(i).T }

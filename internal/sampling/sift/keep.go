@@ -17,14 +17,18 @@ const (
 	bytePrice = 1.5
 	// priorWins is how often a detail is taken to hold the pick beyond what the trials saw.
 	priorWins = 0.15
+	// A straight stretch is long enough for a link if it has half a block's steps, and at least so many.
+	shortestLink = 4
 )
 
 // keeper decides which points of a page a sieve keeps. docs/internals/sieve.md says why no other can be a pick.
 // Everything here speaks of the upper side: a point beats another if it is higher above a line of some slope.
 type keeper struct {
 	*sketch
-	draft slice.SieveDraft
-	blur  float64 // covers the rounding of any time of the page or its neighbours, times a slope of the group
+	mayLink bool
+	linker  linker
+	draft   slice.SieveDraft
+	blur    float64 // covers the rounding of any time of the page or its neighbours, times a slope of the group
 
 	// These are of one block, and one side.
 	side           int
@@ -43,21 +47,38 @@ type keeper struct {
 // page drafts the page that has some points, the first of which has an index in the run.
 func (k *keeper) page(first int, c *points, next int64) *slice.SieveDraft {
 	d := &k.draft
-	*d = slice.SieveDraft{T: c.t, V: c.v, Next: next, Slopes: d.Slopes[:0], Candidates: d.Candidates[:0], Details: d.Details[:0]}
+	*d = slice.SieveDraft{
+		T: c.t, V: c.v, Next: next, Slopes: d.Slopes[:0], Candidates: d.Candidates[:0], Links: d.Links[:0], Details: d.Details[:0],
+	}
 	k.arena = k.arena[:0]
+	k.linker.clear()
+	if k.mayLink {
+		k.linker.find(c.t, c.v, max(k.blockLen()/2, shortestLink))
+	}
 	groupLen, latest := slice.GroupBlocks<<k.BlockBits, max(c.x[len(c.x)-1], k.peaks[above][len(k.blocks)-1].x, k.peaks[below][len(k.blocks)-1].x)
 	for from := 0; from < len(c.t); from += groupLen {
 		r, candidates, details := k.groups[(first+from)/groupLen], len(d.Candidates), len(d.Details)
 		k.blur = float64(max(math.Abs(r.low), math.Abs(r.high))*latest*(2*epsilon)) + tiny
-		for i := from; i < min(len(c.t), from+groupLen) && r.low <= r.high && len(d.Candidates)-candidates <= slice.MaxGroupCandidates; i += k.blockLen() {
+		to := min(len(c.t), from+groupLen)
+		for i := from; i < to && r.low <= r.high && len(d.Candidates)-candidates <= slice.MaxGroupCandidates; i += k.blockLen() {
 			j := min(len(c.t), i+k.blockLen())
 			k.own, k.start, k.x = (first+i)>>k.BlockBits, int32(i), c.x[i:j]
 			k.block(c.v[i:j], r)
 		}
-		if len(d.Candidates)-candidates > slice.MaxGroupCandidates { // on a smooth curve most points can win
-			r, d.Candidates, d.Details = noSlopes, d.Candidates[:candidates], d.Details[:details]
+		if r.low > r.high || len(d.Candidates)-candidates > slice.MaxGroupCandidates { // on a smooth curve most points can win
+			r, d.Details = noSlopes, d.Details[:details]
+			d.Candidates = k.linker.appendEnds(d.Candidates[:candidates], from, to, 0)
+			d.Candidates = d.Candidates[:candidates+len(slices.Compact(d.Candidates[candidates:]))]
+		}
+		if k.linker.holds(from, to) {
+			r = allSlopes
 		}
 		d.Slopes = append(d.Slopes, slice.Slopes{Low: float32(r.low), High: float32(r.high)})
+	}
+	if len(k.linker.links) > 0 {
+		for _, i := range d.Candidates {
+			d.Links = append(d.Links, k.linker.steps[i])
+		}
 	}
 	return d
 }
@@ -70,10 +91,39 @@ func (k *keeper) doubt(height float64) float64 { return float64(math.Abs(height)
 
 // block adds the candidates and details of the block that has the values v.
 func (k *keeper) block(v []float64, r slopes) {
-	least, most := vector.Heights(k.x, v, r.low, r.high)
-	tops := [2][2]float64{above: {least.High, most.High}, below: {-most.Low, -least.Low}}
+	first := int(k.start)
 	k.kept = k.kept[:0]
 	var worths [4]int
+	if !k.linker.holds(first, first+len(v)) {
+		worths = k.sift(v, r)
+	}
+	if len(k.linker.links) > 0 {
+		// A point inside a link is the block's top only if it is the block's first or last.
+		k.kept = slices.DeleteFunc(k.kept, func(i int32) bool { return i > 0 && int(i) < len(v)-1 && k.isLinked(i) })
+		k.kept = k.linker.appendEnds(k.kept, first, first+len(v), first)
+	}
+	if len(k.kept) == 0 {
+		return
+	}
+	slices.Sort(k.kept)
+	k.kept = slices.Compact(k.kept)
+	for _, at := range k.kept {
+		k.draft.Candidates = append(k.draft.Candidates, k.start+at)
+	}
+	for kind, points := range k.details {
+		if worths[kind] >= slice.ListedBytes && len(points) > 0 {
+			k.offer(slice.DetailKind(kind), points, worths[kind])
+		}
+	}
+}
+
+// isLinked reports whether a link leads on from the block's point i.
+func (k *keeper) isLinked(i int32) bool { return k.linker.leadsOn(int(k.start + i)) }
+
+// sift fills kept and details for the block that has the values v, as if there were no links. It returns the details' worths.
+func (k *keeper) sift(v []float64, r slopes) (worths [4]int) {
+	least, most := vector.Heights(k.x, v, r.low, r.high)
+	tops := [2][2]float64{above: {least.High, most.High}, below: {-most.Low, -least.Low}}
 	for k.side = above; k.side <= below; k.side++ {
 		seen, before := r.seenFrom(k.side), len(k.kept)
 		starting, ending := slice.DetailKind(k.side), slice.DetailKind(k.side)|slice.Ending
@@ -102,19 +152,7 @@ func (k *keeper) block(v []float64, r slopes) {
 			}
 		}
 	}
-	if len(k.kept) == 0 {
-		return
-	}
-	slices.Sort(k.kept)
-	k.kept = slices.Compact(k.kept)
-	for _, at := range k.kept {
-		k.draft.Candidates = append(k.draft.Candidates, k.start+at)
-	}
-	for kind, points := range k.details {
-		if len(points) > 0 {
-			k.offer(slice.DetailKind(kind), points, worths[kind])
-		}
-	}
+	return worths
 }
 
 // findUnbeaten lists the points that no other of the block is sure to beat from one direction.
@@ -243,10 +281,13 @@ func (k *keeper) worth(kind slice.DetailKind, share float64) int {
 	return int(chance * share * edges * readBytes / bytePrice)
 }
 
-// offer drafts a detail, less the block's candidates, unless it is plainly too long.
+// offer drafts a detail, less the block's candidates and what links imply, unless it is plainly too long.
 func (k *keeper) offer(kind slice.DetailKind, points []int32, worth int) {
 	perByte, v := 4, k.draft.V[k.start:]
-	if v[points[0]] == v[points[len(points)-1]] {
+	if len(k.linker.links) > 0 {
+		points = slices.DeleteFunc(points, k.isLinked)
+	}
+	if len(points) > 0 && v[points[0]] == v[points[len(points)-1]] {
 		perByte = 64
 	}
 	if len(points) > min(slice.MaxDetail, len(k.kept)+perByte*max(0, worth-slice.ListedBytes-2)) {

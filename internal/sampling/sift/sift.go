@@ -191,7 +191,7 @@ func (s *sifter) sieves(run *slice.Run, shapes []slice.Sieve, limit int, step fu
 				return nil, err
 			}
 			first := i - i%w.PageLen()
-			s.keeper.sketch = &s.sketches[k]
+			s.keeper.sketch, s.keeper.mayLink = &s.sketches[k], run.MayLink()
 			w.AddPage(s.keeper.page(first, s.points.from(first-held), next))
 		}
 	}

@@ -104,7 +104,22 @@ func smallFile() []byte {
 		t[i] += 300e9
 	}
 	v[1000] = 3e38
-	var b slice.Builder
+	return withSmallSieves(slice.Builder{}, t, v)
+}
+
+// linkedFile is like smallFile, with links of both kinds.
+func linkedFile() []byte {
+	t, v := slicetest.Make(rand.New(rand.NewPCG(1, 2)), "jittered", "integers", 1500)
+	for i := 300; i < 1200; i++ {
+		v[i] = float64(i / 70 % 3)
+		if i > 700 {
+			t[i], v[i] = t[i-1]+1e9, v[i]*float64(i)
+		}
+	}
+	return withSmallSieves(slice.Builder{Format: slice.Version4}, t, v)
+}
+
+func withSmallSieves(b slice.Builder, t []int64, v []float64) []byte {
 	b.Add(0, t, v)
 	run := must(must(slice.Open(b.Finish())).Run(0))
 	run = must(Run(&run, slice.Sieve{Points: 30, Nanos: 30e9, BlockBits: 2}, slice.Sieve{Points: 90, Nanos: 90e9, BlockBits: 4}))
@@ -126,8 +141,14 @@ func smallCharts(part *sample.Part, data []byte) (all []sample.Point, err error)
 }
 
 func TestDamageToATierChangesNoChart(t *testing.T) {
+	for _, data := range [][]byte{smallFile(), linkedFile()} {
+		checkDamage(t, data)
+	}
+}
+
+func checkDamage(t *testing.T, data []byte) {
 	var part sample.Part
-	data, caught := smallFile(), 0
+	caught := 0
 	want := must(smallCharts(&part, data))
 	for i := range data {
 		data[i] ^= 1 << (i % 8)
@@ -146,14 +167,15 @@ func TestDamageToATierChangesNoChart(t *testing.T) {
 
 // FuzzTier reaches the decoders with any bytes, as they run before a page's checksum is verified.
 func FuzzTier(f *testing.F) {
-	sound := smallFile()
-	want := must(smallCharts(new(sample.Part), sound))
 	f.Add(uint16(40), []byte{0xff, 0xff, 0xff, 0xff})
+	files := [][]byte{smallFile(), linkedFile()}
 	f.Fuzz(func(t *testing.T, at uint16, damage []byte) {
-		data := slices.Clip(slices.Clone(sound))
-		copy(data[int(at)%len(data):], damage)
-		if got, err := smallCharts(new(sample.Part), data); err == nil && !slices.Equal(got, want) {
-			t.Fatal("the picks changed")
+		for _, sound := range files {
+			data, want := slices.Clip(slices.Clone(sound)), must(smallCharts(new(sample.Part), sound))
+			copy(data[int(at)%len(data):], damage)
+			if got, err := smallCharts(new(sample.Part), data); err == nil && !slices.Equal(got, want) {
+				t.Fatal("the picks changed")
+			}
 		}
 	})
 }
@@ -165,6 +187,24 @@ func TestTiersAreFrozen(t *testing.T) {
 		data := slices.Concat(smallFile(), must(File(t.Context(), sensors("power", "status"))))
 		if got := fmt.Sprintf("%x", sha256.Sum256(data)); got != want {
 			t.Fatalf("the files' hash is %s, want %s; if what a reader expects has changed, that needs a new version", got, want)
+		}
+	}
+}
+
+func TestLinkedTiersAreTheSameOnEveryProcessor(t *testing.T) {
+	defer vector.Limit(vector.AVX512)
+	f, b := must(fleet.New("mix", 1, 1)), slice.Builder{Format: slice.Version4}
+	for id, name := range []string{"quantised_1", "clamped_1", "clamped_jittered_1", "stepped_1", "stepped_irregular_1", "counter_steady_1"} {
+		i, _ := f.Find(name)
+		times, values := f.Append(nil, nil, i, 20000*day, 20002*day)
+		b.Add(uint32(id), times, values)
+	}
+	plain := b.Finish()
+	want := slices.Concat(linkedFile(), must(File(t.Context(), plain)))
+	for tier := vector.Portable; tier < vector.AVX512; tier++ {
+		vector.Limit(tier)
+		if !bytes.Equal(slices.Concat(linkedFile(), must(File(t.Context(), plain))), want) {
+			t.Errorf("the instructions of tier %d give other bytes", tier)
 		}
 	}
 }

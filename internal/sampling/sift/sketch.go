@@ -51,7 +51,10 @@ type sums struct {
 // slopes is a range of slopes, in value per nanosecond.
 type slopes struct{ low, high float64 }
 
-var noSlopes = slopes{math.Inf(1), math.Inf(-1)}
+var (
+	noSlopes  = slopes{math.Inf(1), math.Inf(-1)}
+	allSlopes = slopes{math.Inf(-1), math.Inf(1)}
+)
 
 func (s slopes) union(o slopes) slopes { return slopes{min(s.low, o.low), max(s.high, o.high)} }
 

@@ -48,5 +48,9 @@ func (t *trial) cost(run slice.Run, points int) float64 {
 		t.picks = t.part.Walk(t.picks, edges[:min(batch+2, len(edges))], t.picks[len(t.picks)-1], nil)
 	}
 	m, whole := t.part.Misses(), min(float64(float64(points)*run.LeafBytesPerPoint()), 4*readBytes)
-	return (float64(m.Total()*readBytes) + float64(float64(m.Mean+m.Whole)*whole)) / float64(max(len(t.picks)-1, 1))
+	buckets := float64(max(len(t.picks)-1, 1))
+	// The times of levels cost at most all the leaves, which a chart streams if it needs many.
+	times := float64(m.Times*readBytes) + float64(float64(m.TimedPoints)*run.LeafBytesPerPoint())
+	times = min(times/buckets, float64(points)*run.LeafBytesPerPoint())
+	return (float64(m.Total()*readBytes)+float64(float64(m.Mean+m.Whole)*whole))/buckets + times
 }

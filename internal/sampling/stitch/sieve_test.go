@@ -16,7 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/sampling/sift"
 )
 
-var sieveSeeds = flag.Int("sieve-seeds", 150, "series for each of the eight parts of TestSievesChangeNoPick")
+var sieveSeeds = flag.Int("sieve-seeds", 150, "series for each part of TestSievesChangeNoPick and TestLinksChangeNoPick")
 
 func TestSievesChangeNoPick(t *testing.T) {
 	const parts = 8
@@ -30,6 +30,24 @@ func TestSievesChangeNoPick(t *testing.T) {
 				}
 				rng := rand.New(rand.NewPCG(uint64(seed*parts+part), 2))
 				times, values := siftable(rng, 600+rng.IntN(6000))
+				checkSifted(t, fmt.Sprint("seed ", seed), &w, rng, times, values)
+			}
+		})
+	}
+}
+
+func TestLinksChangeNoPick(t *testing.T) {
+	const parts = 4
+	for part := range parts {
+		t.Run(fmt.Sprint(part), func(t *testing.T) {
+			t.Parallel()
+			var w Worker
+			for seed := range *sieveSeeds {
+				if thinned(seed) {
+					continue
+				}
+				rng := rand.New(rand.NewPCG(uint64(seed*parts+part), 5))
+				times, values := slicetest.Straight(rng, 600+rng.IntN(6000))
 				checkSifted(t, fmt.Sprint("seed ", seed), &w, rng, times, values)
 			}
 		})
@@ -171,6 +189,9 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (
 		for k := range s.runs {
 			if slice.LevelsFor(s.runs[k].Len()) > 0 && rng.IntN(8) > 0 {
 				shape.BlockBits = uint8(rng.IntN(int(math.Log2(float64(points))) + 1))
+				if s.runs[k].Len()%4 > 0 { // the others are as release 0.6.1 writes them
+					s.runs[k] = inVersion4(tb, &s.runs[k])
+				}
 				var err error
 				s.runs[k], err = sift.Run(&s.runs[k], shape, slice.Sieve{Points: 3 * shape.Points, Nanos: 3 * shape.Nanos, BlockBits: shape.BlockBits})
 				if err != nil {
@@ -187,6 +208,16 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (
 		i = j
 	}
 	return all
+}
+
+func inVersion4(tb testing.TB, run *slice.Run) slice.Run {
+	t, v, err := run.AppendPoints(nil, nil, 0, run.Len())
+	if err != nil {
+		tb.Fatal(err)
+	}
+	b := slice.Builder{Format: slice.Version4}
+	b.Add(run.ID(), t, v)
+	return noError(noError(slice.Open(b.Finish())).RunAt(0))
 }
 
 func checkSifted(t *testing.T, name string, w *Worker, rng *rand.Rand, times []int64, values []float64) {

@@ -1,0 +1,66 @@
+package slicetest
+
+import (
+	"math"
+	"math/rand/v2"
+)
+
+// Straight returns n points that lie mostly on straight stretches: levels, steps and steady counts. Some stretches only
+// look straight, and the clock changes its ways independently of them. Times are below 2^62 in magnitude.
+func Straight(r *rand.Rand, n int) ([]int64, []float64) {
+	return patchyTimes(r, n), stretches(r, n)
+}
+
+func patchyTimes(r *rand.Rand, n int) []int64 {
+	t := make([]int64, n)
+	unit, usual := int64(1)<<r.IntN(40), 4<<r.IntN(14)
+	jitter, step := int64(r.IntN(3)/2*5), int64(8)
+	t[0] = []int64{epoch, -1000, 0}[r.IntN(3)]
+	for i := 1; i < n; i++ {
+		t[i] = t[i-1] + unit*(step+r.Int64N(jitter+1))
+		if r.IntN(usual) > 0 {
+			continue
+		}
+		switch r.IntN(3) {
+		case 0:
+			jitter = int64(r.IntN(2) * 5)
+		case 1:
+			step = 8 << r.IntN(2)
+		default:
+			t[i] += unit * 8 << r.IntN(6)
+		}
+	}
+	return t
+}
+
+func stretches(r *rand.Rand, n int) []float64 {
+	v := make([]float64, n)
+	// Counts may cross zero, or the size beyond which links are not exact.
+	origin := []float64{0, 0, 0, 1e9, 1<<52 - 300, -(1 << 53)}[r.IntN(6)]
+	scale := []float64{1, 1, 1, 0.1, 0.25, 0x1p-1060, 1e100}[r.IntN(7)]
+	usual, levels, steadily := 2<<r.IntN(11), 2+r.IntN(6), float64(r.IntN(4))
+	var level, rise, noise float64
+	for i := range v {
+		if i == 0 || r.IntN(usual) == 0 {
+			rise, noise = 0, 0
+			switch r.IntN(8) {
+			case 0, 1, 2:
+				level = float64(r.IntN(levels))
+			case 3:
+				rise = float64(r.IntN(7) - 3)
+			case 4:
+				rise = steadily
+			case 5:
+				level, rise = level+float64(r.IntN(3)-1), steadily
+			case 6:
+				noise = float64(1 + r.IntN(3))
+			}
+		}
+		level += rise
+		v[i] = (origin + level + math.Round(noise*r.NormFloat64())) * scale
+		if v[i] == 0 && r.IntN(usual) == 0 {
+			v[i] = math.Copysign(0, -1)
+		}
+	}
+	return v
+}
