@@ -20,6 +20,7 @@ type decoded struct {
 	buffer     columns
 	picks      [decodedLen]int32
 	straight   straightener
+	magnified  []float64
 }
 
 // smallBuckets returns how many of the first buckets are small and fit in the buffer together.

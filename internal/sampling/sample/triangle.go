@@ -24,18 +24,27 @@ func Larger(p, q, anchor Point, next *Sum) bool {
 // next bucket from the anchor, a point's area is in proportion to |run*(v-anchor.V) - rise*(t-anchor.T)|.
 type triangle struct {
 	anchor Point
+	n      int64
 	run    exact.Int128
 	rise   exact.Total
 	line   line
 	big    *bigScratch
+
+	magnified []float64 // scratch
 }
 
 func (tr *triangle) reset(anchor Point, next *Sum) {
 	tr.anchor, tr.run, tr.rise = anchor, next.t.Sub(exact.Mul64(next.n, anchor.T)), next.v
 	tr.rise.AddTimes(anchor.V, -next.n)
-	run, rise := tr.run.Float(), tr.rise.Float(vector.ScaleBits)
-	tr.line.T, tr.line.V = anchor.T, anchor.V*vector.Scale
-	tr.line.Slope, tr.line.doubt = slopeOf(float64(max(next.n, 1)), run, math.Abs(run)*(epsilon/2), rise, math.Abs(rise)*(epsilon/2))
+	tr.n = max(next.n, 1)
+	tr.line = tr.lineOf(anchor.V, tr.rise.Float(vector.ScaleBits))
+}
+
+// lineOf returns the line for the anchor's value and the scaled rise.
+func (tr *triangle) lineOf(anchorV, rise float64) line {
+	run := tr.run.Float()
+	slope, doubt := slopeOf(float64(tr.n), run, math.Abs(run)*(epsilon/2), rise, math.Abs(rise)*(epsilon/2))
+	return line{vector.Line{T: tr.anchor.T, V: anchorV * vector.Scale, Slope: slope}, doubt}
 }
 
 // best returns the earliest of the points with the largest area. They may be in any order, and none is
@@ -49,13 +58,18 @@ func (tr *triangle) best(f *vector.Farthest, t []int64, v []float64, reach float
 func (tr *triangle) bestOf(f *vector.Farthest, t []int64, v []float64, reach float64) int {
 	slop := tr.line.slop(reach)
 	f.Find(t, v, &tr.line.Line, reach, 2*slop)
-	i := f.First
-	if f.First < f.Last {
-		i = tr.bestWrapped(t, v, f, slop)
-		if i < 0 {
-			i, _ = tr.bestBig(t, v, f.Near)
+	if f.First == f.Last {
+		return f.First
+	}
+	if f.Top > minute || !tr.findMinute(f, t, v, reach) {
+		if i := tr.bestWrapped(t, v, f, slop); i >= 0 {
+			return i
 		}
 	}
+	if f.First == f.Last {
+		return f.First
+	}
+	i, _ := tr.bestBig(t, v, f.Near)
 	return i
 }
 

@@ -145,6 +145,9 @@ func (p *Part) scanEven(picks []Point, v []float64, edges []int, anchor Point, f
 }
 
 func (p *Part) scanPoints(picks []Point, t []int64, v []float64, edges []int, anchor Point) {
+	if p.scanMinute(picks, t, v, edges, anchor) {
+		return
+	}
 	base := edges[0]
 	walk := vector.Walk{T: t, V: v, Base: base}
 	indexes, fits := p.decoded.picks[:], fitsWalk(t, edges, anchor)
