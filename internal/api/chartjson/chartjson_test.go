@@ -29,11 +29,22 @@ func plainValue(v float64) string {
 
 func checkValues(t *testing.T, values ...float64) {
 	t.Helper()
-	for i, got := range strings.Split(string(appendValues(nil, values)), ",")[:len(values)] {
-		if want := plainValue(values[i]); got != want {
-			t.Fatalf("%x: got %s, want %s", values[i], got, want)
+	for _, text := range [][]byte{appendValues(nil, values), appendValuesSingly(nil, values)} {
+		for i, got := range strings.Split(string(text), ",")[:len(values)] {
+			if want := plainValue(values[i]); got != want {
+				t.Fatalf("%x: got %s, want %s", values[i], got, want)
+			}
 		}
 	}
+}
+
+func TestRareValuesAmongUsualOnes(t *testing.T) {
+	values := draw(shapes[0].next, 50_000)
+	rare := []float64{3e38, math.Copysign(0, -1), -1e-7}
+	for i, gap := 0, 1; i < len(values); i, gap = i+gap, gap+1 {
+		values[i] = rare[gap%len(rare)]
+	}
+	checkValues(t, values...)
 }
 
 var shapes = []struct {

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // Numbers are written eight digits at a time, and a store may run past the number's end. numberBuffer is the space that
@@ -29,6 +31,29 @@ func put(out []byte, text uint64) { binary.LittleEndian.PutUint64(out, text) }
 
 // appendTimes appends each time and a comma.
 func appendTimes(dst []byte, times []int64) []byte {
+	return appendNumbers(dst, times, vector.TimesText, appendTimesSingly)
+}
+
+// appendValues appends each finite value, in the fewest digits that read back as the same bits, and a comma.
+func appendValues(dst []byte, values []float64) []byte {
+	return appendNumbers(dst, values, vector.ValuesText, appendValuesSingly)
+}
+
+// appendNumbers writes singly those vectors of numbers that quickly does not take.
+func appendNumbers[T any](dst []byte, numbers []T, quickly func([]byte, []T) (int, int), singly func([]byte, []T) []byte) []byte {
+	if !vector.WritesText() {
+		return singly(dst, numbers)
+	}
+	dst = slices.Grow(dst, len(numbers)*vector.TextBytes)
+	for len(numbers) > 0 {
+		done, bytes := quickly(dst[len(dst):cap(dst)], numbers)
+		next := min(len(numbers), done+vector.Lanes)
+		dst, numbers = singly(dst[:len(dst)+bytes], numbers[done:next]), numbers[next:]
+	}
+	return dst
+}
+
+func appendTimesSingly(dst []byte, times []int64) []byte {
 	at := len(dst)
 	dst = slices.Grow(dst, len(times)*maxNumberBytes+len(numberBuffer{}))
 	dst = dst[:cap(dst)]
@@ -60,8 +85,7 @@ func appendTimes(dst []byte, times []int64) []byte {
 	return dst[:at]
 }
 
-// appendValues appends each finite value, in the fewest digits that read back as the same bits, and a comma.
-func appendValues(dst []byte, values []float64) []byte {
+func appendValuesSingly(dst []byte, values []float64) []byte {
 	at := len(dst)
 	dst = slices.Grow(dst, len(values)*maxNumberBytes+len(numberBuffer{}))
 	dst = dst[:cap(dst)]
