@@ -21,6 +21,29 @@ hundred table entries. The guess had a second fault, which the test against `str
 spellings, depending on the value before it. Values that are no short decimal go through Schubfach, whose digits feed the same
 tables.
 
+### Eight numbers at a time
+
+On the `mix` fleet, JSON added 15 ms to a dashboard of 26. Two thirds of that were the numbers, and the rest copies and system calls.
+
+Schubfach needs 128-bit products, which vectors lack. But from 2^-20 to 10^15 the power of ten is an exact float, and one fused multiply-add gives the product's exact error. So the shortest digits take about 40 vector operations, with no table and no branch, whatever the number of decimals. `base/vector/text_amd64.s` has the argument. Other values, and processors without AVX-512, keep the old path.
+
+| ns a number, six runs in turn on a busy machine | Two decimals | float32 widened | Jittered times | Random bits, which all fall back |
+|---|---|---|---|---|
+| Singly | 10.6 to 11.6 | 42 to 47 | 9.4 to 11.0 | 68 to 73 |
+| One loop | 9.3 to 11.3 | 9.2 to 9.9 | 3.2 to 3.6 | 74 to 83 |
+| **Three short loops** | 6.3 to 10.6 | 7.7 to 9.7 | The same | 66 to 80 |
+
+We expected 3.5 ns for a value, and blamed the loop's long chain of dependencies. Dividing it gained little: this machine runs about one vector operation a cycle, not two. 40 million random values equalled `strconv`'s.
+
+| `bench --nodes 3 --fleet mix --devices 4 --class 1hx200`, CPU ms, three runs in turn | |
+|---|---|
+| Compact answers | 25.4, 26.3, 26.7 |
+| JSON, singly | 40.4, 41.9, 43.3 |
+| JSON, by vectors | 35.3, 37.2, 35.0 |
+| That, sent in pieces of 256 KiB in place of 64: **lost** | 35.5, 37.6, 35.5 |
+
+So JSON costs 0.62 of what it did, and the aim was a half. About half of what is left is the sending of 8.7 MB.
+
 ## Compression
 
 `BenchmarkEncodeDashboard`, at each codec's fastest level:
