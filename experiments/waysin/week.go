@@ -33,7 +33,7 @@ func liveWeek(ctx context.Context, turbines *fleet.Fleet) error {
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }() // it is temporary
 	program, clock, err := buildWithQuickClock(ctx, *checkout, dir)
 	if err != nil {
 		return err
