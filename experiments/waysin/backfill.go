@@ -19,6 +19,7 @@ import (
 func backfill(ctx context.Context, c *cluster, turbines *fleet.Fleet) error {
 	scheme, _, _ := strings.Cut(c.url, "//")
 	began, before := time.Now(), c.cpu()
+	disk := c.watchDisk()
 	end, reportFile := began.Truncate(time.Second), filepath.Join(c.dir, "report.json")
 	out, err := exec.CommandContext(ctx, *binary, "bench", "--url", scheme+"//"+strings.Join(c.addresses[:*nodes], ","+scheme+"//"), "--token", sharedToken,
 		"--fleet", *kind, fmt.Sprint("--seed=", *seed), fmt.Sprint("--devices=", *devices), fmt.Sprintf("--history=%.0fs", history.Seconds()),
@@ -40,6 +41,7 @@ func backfill(ctx context.Context, c *cluster, turbines *fleet.Fleet) error {
 	}
 	points := report.Windows[0].Points
 	fmt.Printf("%s backfill of %d points in %.1f s: %d ns a point; all wrote %d MB\n", *kind, points, took.Seconds(), int64(c.cpu()-before)/points, c.written()/1e6)
+	disk.report(c, points)
 	for i := range checkedSeries {
 		number := i%turbines.Devices()*turbines.Fields() + i%turbines.Fields()
 		if err := c.check(ctx, turbines, number, end.Add(-*history).UnixNano(), end.UnixNano()); err != nil {

@@ -72,6 +72,9 @@ func (s *Store) mergeOnEach(ctx context.Context, m *manifest.Merge, nodes []clus
 		return files, s.copyToRest(ctx, m, t, files)
 	}
 	t.await(ctx, rt.Now()+min(max(took/4, leastGrace), mostGrace), len(nodes))
+	if _, other := t.compare(files); len(other) > 0 { // once the files are listed, its repair would take them for damage
+		return files, s.copyToRest(ctx, m, t, files)
+	}
 	rt.Go(func() {
 		ctx := context.WithoutCancel(ctx)
 		t.await(ctx, deadline, len(nodes))

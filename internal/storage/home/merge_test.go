@@ -52,8 +52,9 @@ func (s slowMerges) Call(ctx context.Context, to cluster.NodeID, method string, 
 	reply, err := s.Network.Call(ctx, to, method, request)
 	if method == "holder.Merge" && err == nil {
 		s.crew.runners = append(s.crew.runners, s.machine)
+		before := s.crew.last.Job
 		_, err = s.crew.last.UnmarshalMsg(request)
-		if s.crew.last.Sift {
+		if s.crew.last.Sift && s.crew.last.Job != before { // each holder may be asked for the same job
 			s.crew.points += len(s.crew.last.Series) * layers * pointsPerRun
 		}
 		err = cmp.Or(err, sched.Sleep(ctx, s.machine.Process, mergeTime))
