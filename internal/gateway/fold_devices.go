@@ -35,7 +35,7 @@ func (f *folding) checkStored(ctx context.Context) ([]summand, error) {
 	if err != nil || f.ungrouped() {
 		return nil, err
 	}
-	return listed, f.checkDevices(ctx, listed)
+	return listed, f.checkDevices(ctx, listed, true)
 }
 
 // checkScanned checks the other series of a total, beside those that were listed.
@@ -62,7 +62,7 @@ func (f *folding) checkScanned(ctx context.Context, listed []summand) error {
 	if len(all) == len(listed) {
 		return nil
 	}
-	return f.checkDevices(ctx, all)
+	return f.checkDevices(ctx, all, false)
 }
 
 // listSummands finds the stored series that have points in the range, and tells the plan their holds.
@@ -93,7 +93,8 @@ func (q *query) listNumbers(ctx context.Context, selectors []string, first int64
 }
 
 // checkDevices refuses a total that could count one device twice, or whose lines could cross the time of another series.
-func (f *folding) checkDevices(ctx context.Context, all []summand) error {
+// listed says that all are from listSummands.
+func (f *folding) checkDevices(ctx context.Context, all []summand, listed bool) error {
 	p, groupOf := f.plan, f.plan.Grouper()
 	labels := fold.DeviceLabels(f.q.metadata.LabelsOfDevices())
 	names := make([]series.Series, len(all))
@@ -112,15 +113,36 @@ func (f *folding) checkDevices(ctx context.Context, all []summand) error {
 	if len(exposed) == 0 {
 		return nil
 	}
-	first := f.q.scope.Start
-	if p.Previous { // a twin's earlier point would have ended the value that is carried in
-		first = math.MinInt64
+	candidates := names
+	if scope := f.q.scope; !listed || len(scope.Exact) > 0 || !bringTwins(scope.Selectors, labels) {
+		first := scope.Start
+		if p.Previous { // a twin's earlier point would have ended the value that is carried in
+			first = math.MinInt64
+		}
+		var err error
+		if candidates, err = f.q.listNumbers(ctx, []string{twinSelector(labels, exposed)}, first); err != nil {
+			return err
+		}
 	}
-	candidates, err := f.q.listNumbers(ctx, []string{twinSelector(labels, exposed)}, first)
-	if err != nil {
-		return err
+	if candidates = labels.LikelyTwins(exposed, candidates); len(candidates) == 0 {
+		return nil
 	}
 	return f.checkTwins(all, labels.TwinsAmong(candidates))
+}
+
+// bringTwins reports whether some selectors bring all twins of each series that they bring, as they ask only about what twins share.
+func bringTwins(selectors []string, labels fold.DeviceLabels) bool {
+	parsed, err := selector.ParseAll(selectors)
+	if err != nil {
+		return false
+	}
+	for _, m := range slices.Concat(parsed...) {
+		sameTable := m.Label == series.MeasurementLabel && m.Matches("") == m.Matches(series.Unnamed)
+		if !sameTable && m.Label != series.NameLabel && !slices.Contains(labels, m.Label) {
+			return false
+		}
+	}
+	return true
 }
 
 // checkTwins looks at each set of twins once. If one of them has been parted from no other, they are all together.
@@ -167,7 +189,12 @@ func twinSelector(labels fold.DeviceLabels, of []series.Series) string {
 	for _, label := range slices.Concat([]string{series.NameLabel, series.MeasurementLabel}, labels) {
 		values := map[string]bool{}
 		for _, s := range of {
-			values[s.ValueOf(label)] = true
+			if values[s.ValueOf(label)] = true; len(values) > mostBytes/2 { // each takes a byte and a bar
+				break
+			}
+		}
+		if len(values) > mostBytes/2 {
+			continue
 		}
 		if label == series.MeasurementLabel && (values[""] || values[series.Unnamed]) {
 			values[""], values[series.Unnamed] = true, true

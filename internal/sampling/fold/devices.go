@@ -21,6 +21,9 @@ const mostComparisons = 1 << 24
 
 // CheckGroups refuses a total unless every two series of a group both have some label that names devices, with different values.
 func (labels DeviceLabels) CheckGroups(all []series.Series, groupOf func(series.Series) series.Series) error {
+	if labels.surelyParted(all, groupOf) {
+		return nil
+	}
 	groups := map[series.Series][]member{}
 	for _, s := range all {
 		group := groupOf(s)

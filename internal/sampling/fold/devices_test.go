@@ -50,6 +50,10 @@ func TestDevicesAndTwinsEqualTheirPlainDefinitions(t *testing.T) {
 				want = want && (groupOf(a) != groupOf(b) || reference.SeparateDevices(deviceLabels, a, b))
 			}
 			hasTwin := slices.ContainsFunc(all, func(b series.Series) bool { return reference.Twins(deviceLabels, a, b) })
+			likely := deviceLabels.LikelyTwins([]series.Series{a, all[0]}, all)
+			if slices.ContainsFunc(all, func(b series.Series) bool { return reference.Twins(deviceLabels, a, b) && !slices.Contains(likely, b) }) {
+				t.Fatalf("seed %d: %v among %v has a twin beyond %v", seed, a, all, likely)
+			}
 			if err := twins.Check(a, func(series.Series) bool { return true }); (err != nil) != hasTwin {
 				t.Fatalf("seed %d: %v among %v gave %v", seed, a, all, err)
 			} else if hasTwin {
