@@ -175,6 +175,9 @@ func (n *Node) troubles(group cluster.GroupID) (troubles []string) {
 	if stall := n.Host.Stall(); stall != nil {
 		troubles = append(troubles, "is stuck: "+stall.Reason)
 	}
+	if n.Host.Peers().SlowDisk() {
+		troubles = append(troubles, "has a slow disk: its syncs take far longer than its peers', so it hands over its leads")
+	}
 	if index := n.DiffersAt(group); index > 0 {
 		troubles = append(troubles, fmt.Sprintf("has a replica of %s that differed from its leader at entry %d", consensus.GroupName(group), index))
 	}

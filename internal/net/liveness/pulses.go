@@ -69,6 +69,8 @@ type partner struct {
 	shutOut     bool // for that
 	trial       trial
 	disk        time.Duration
+	slower      slowness // its disk, than this node's
+	quicker     slowness
 	share, loan int64
 
 	// A peer that failed is not handed a lead until steadyAt. Each relapse doubles its probation.
@@ -157,7 +159,8 @@ func (ps *Pulses) Hear(from cluster.NodeID, m Pulse, now time.Duration) bool {
 func (ps *Pulses) Judge(now, late, ownDisk time.Duration, eager bool) (next time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.jitter -= time.Duration(float64(ps.jitter) * min(float64(now-ps.judged)/float64(jitterMemory), 1))
+	passed := now - ps.judged
+	ps.jitter -= time.Duration(float64(ps.jitter) * min(float64(passed)/float64(jitterMemory), 1))
 	// It grows by steps, so that one pause of this process does not make it slow to notice the next failure.
 	ps.jitter, ps.judged = max(ps.jitter, min(late, 2*ps.jitter+starvedAfter/2, maxLeniency/4)), now
 	if ps.large && late >= maxLeniency { // thousands of replicas may be waking with this one
@@ -189,6 +192,7 @@ func (ps *Pulses) Judge(now, late, ownDisk time.Duration, eager bool) (next time
 		if p.watched && !p.unheard {
 			next = min(next, p.deadline)
 		}
+		p.compareDisks(ownDisk, leniency, passed)
 		if p.silent() || p.stopping || Stalled(p.disk-leniency, ownDisk) {
 			p.distrust(now)
 		}
@@ -254,6 +258,7 @@ func (ps *Pulses) due(into []partner, now time.Duration, braced bool) []partner 
 type Partner struct {
 	Silent, Halted, Stopping bool
 	Steady                   bool // it may be handed a lead
+	Slower, Quicker          bool // its disk has long been, than this node's
 	Disk                     time.Duration
 	Share, Loan              int64
 }
@@ -262,7 +267,7 @@ type Partner struct {
 func (ps *Pulses) Of(id cluster.NodeID, now time.Duration) Partner {
 	p := ps.get(id)
 	return Partner{
-		Silent: p.silent(), Halted: p.watched && p.halted, Stopping: p.stopping,
+		Silent: p.silent(), Halted: p.watched && p.halted, Stopping: p.stopping, Slower: p.slower.slow, Quicker: p.quicker.slow,
 		Steady: now >= p.steadyAt && !p.trial.open && !p.stopping, Disk: p.disk, Share: p.share, Loan: p.loan,
 	}
 }

@@ -228,6 +228,8 @@ type follower struct {
 	keepsUp  bool // its log does
 	behind   bool // its state machine is
 	steady   bool // it has not failed lately
+	slower   bool // its disk has long been, than the leader's
+	quicker  bool
 	stopping bool // see Host.HandOver
 	leaving  bool // the log has a change without it, which a leader that is stuck may never apply
 }
@@ -238,7 +240,7 @@ func (r *replica) survey(now time.Duration) []follower {
 		if node := cluster.NodeID(id); node != r.host.self {
 			p := r.host.peers.Pulses.Of(node, now)
 			followers = append(followers, follower{
-				id: node, match: pr.Match, disk: p.Disk, silent: p.Silent, steady: p.Steady,
+				id: node, match: pr.Match, disk: p.Disk, silent: p.Silent, steady: p.Steady, slower: p.Slower, quicker: p.Quicker,
 				keepsUp: !p.Silent && pr.State == tracker.StateReplicate && pr.Match >= r.mark,
 				behind:  slices.Contains(r.laggards, node), stopping: p.Stopping,
 				leaving: !r.store.state.Members.IsVoter(node) ||

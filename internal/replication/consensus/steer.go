@@ -34,6 +34,9 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 			return
 		}
 		heir = s.heir()
+		if quicker := s.quickerHeir(); heir == 0 && quicker != 0 && r.host.peers.SlowDisk() {
+			heir = quicker
+		}
 	}
 	if heir != 0 && (r.transferUntil == 0 || now > r.transferUntil+transferPause) {
 		r.host.log.Info("handing over the lead", "group", r.group, "to", heir, "stalled", stalled)
@@ -135,7 +138,7 @@ func (s situation) worksWithout(node cluster.NodeID) bool {
 func (s situation) heir() cluster.NodeID {
 	leaving := !slices.Contains(s.want, s.self)
 	for _, node := range s.want {
-		if f, _ := s.follower(node); f.keepsUp && !f.behind && f.steady && s.members.IsVoter(node) {
+		if f, _ := s.follower(node); f.keepsUp && !f.behind && f.steady && (leaving || !f.slower) && s.members.IsVoter(node) {
 			return node
 		}
 		if !leaving {
@@ -143,6 +146,23 @@ func (s situation) heir() cluster.NodeID {
 		}
 	}
 	return 0
+}
+
+// quickerHeir returns a voter that is fit to lead, if a majority's disks have long been quicker than this node's.
+func (s situation) quickerHeir() (heir cluster.NodeID) {
+	quicker := 0
+	for _, node := range s.want {
+		if f, _ := s.follower(node); f.quicker && f.keepsUp && s.members.IsVoter(node) {
+			quicker++
+			if heir == 0 && f.steady && !f.behind {
+				heir = node
+			}
+		}
+	}
+	if quicker <= len(s.members.Voters)/2 {
+		return 0
+	}
+	return heir
 }
 
 // relief returns who should lead if this node's disk has stalled and a majority's disks have not.

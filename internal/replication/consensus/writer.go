@@ -120,7 +120,7 @@ func (w *writer) begin(now time.Duration) {
 func (w *writer) end(now time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.busy, w.took = false, max(now-w.began, 0)
+	w.busy, w.took = false, max(now-w.began, 1) // a lag of zero means no write
 	w.tookTill = now + time.Second + w.took
 }
 

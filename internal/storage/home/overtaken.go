@@ -39,7 +39,9 @@ const (
 var (
 	errSenderHasLeft = cluster.Errorf(cluster.Overloaded, SenderHasLeft).Because(cluster.Erased)
 	errStillErasing  = cluster.Errorf(cluster.Overloaded, StillErasing).Because(cluster.BeingErased)
-	errInDoubt       = errors.New("it may name the write's points")
+	// errUnanswered is no refusal, as this leader may be the one that is cut off. A gateway that still waits tries again.
+	errUnanswered = cluster.Errorf(cluster.Unavailable, "the leader could not ask the write's gateway whether it still waits")
+	errInDoubt    = errors.New("it may name the write's points")
 )
 
 // overtaken are a leader's parts that a delete has overtaken.
@@ -93,7 +95,10 @@ func (p *passage) reconfirm(ctx context.Context) (uint64, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, reconfirmTime)
 	defer cancel()
 	asked := r.state.Stats().Applied + 1
-	if p.refused = p.ask(ctx); p.refused != nil {
+	if err := p.ask(ctx); errors.Is(err, errUnanswered) {
+		return 0, err
+	} else if err != nil {
+		p.refused = err
 		return 0, p.refusal(false)
 	}
 	p.awaited = asked
@@ -107,6 +112,9 @@ func (p *passage) ask(ctx context.Context) error {
 	for question := 1; ; question++ {
 		asked := rt.Now()
 		sender, err := AwaitedMethod.Call(ctx, r.svc.Router.AnyPath(r.group), p.header.Gateway, &p.header.ID)
+		if err != nil && !cluster.Is(err, cluster.Overloaded) { // every refusal of a gateway has that code
+			return errUnanswered
+		}
 		if err != nil || !sender.Left {
 			return err
 		}
