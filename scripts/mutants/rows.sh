@@ -17,7 +17,7 @@ mutant rows-line-by-name storage/state/rowlines.go 'bytes.Compare(before, name) 
 mutant rows-line-sealed storage/state/late.go ' && !probed' '' "${rows[@]}"
 mutant rows-line-shelved storage/state/late.go ' && !cold' '' "${rows[@]}"
 mutant rows-line-types storage/state/rowlines.go 'ro.kinds.at(place) == series.Float' 'false' "${rows[@]}"
-mutant rows-kinds storage/head/coder.go 'col.kind); !fits {' 'col.kind); !fits && false {' "${lists[@]}"
+mutant rows-kinds storage/head/coder.go 'kind.Convert(x[i], col.kind); !fits {' 'kind.Convert(x[i], col.kind); false {' "${lists[@]}"
 mutant rows-units storage/head/coder.go 'whole && divides' 'whole || divides' "${lists[@]}"
 mutant rows-tally-forgotten storage/state/sealplan.go 'lastForget < a.Job' 'true' "${rows[@]}"
 mutant rows-tally-order storage/head/tally.go 'r.first <= previous.last' 'false' "${lists[@]}"

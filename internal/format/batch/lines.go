@@ -88,20 +88,26 @@ type Field struct {
 }
 
 // PeekFields appends the next columns that have the device and the one time of the column at hand, and stays at that.
-// It may leave out the last ones. The bytes that it returns go on after theirs.
+// It leaves out those in the last few bytes of the Part, so at least nine bytes follow the start of each value.
 func (r *Reader) PeekFields(fields []Field) (_ []Field, data []byte) {
 	if len(r.T) != 1 || r.plain || r.Numbered {
 		return fields, nil
 	}
 	data = r.rest
-	for at, names := 0, uint64(len(r.names)); ; {
-		tag, tagSize := shortUvarint(data[at:])
-		size := packed.LoneSize(data[at+tagSize:])
-		if tagSize == 0 || size == 0 || tag&(flagDevice|flagTimes) != 0 || tag>>flagBits >= names {
-			return fields, data
+	const room = 2 + 1 + 8
+	for at, names := 0, uint32(len(r.names)); at+room <= len(data); {
+		column := (*[room]byte)(data[at : at+room])
+		tag, tagSize := uint32(column[0]), 1
+		if tag >= 0x80 {
+			tag, tagSize = tag&0x7f|uint32(column[1])<<7, 2
 		}
-		fields, at = append(fields, Field{uint32(tag >> flagBits), uint32(at + tagSize)}), at+tagSize+size
+		size := packed.LoneSize(column[tagSize:])
+		if size == 0 || tag&(1<<14|flagDevice|flagTimes) != 0 || tag>>flagBits >= names {
+			break
+		}
+		fields, at = append(fields, Field{tag >> flagBits, uint32(at + tagSize)}), at+tagSize+size
 	}
+	return fields, data
 }
 
 // PassFields passes over the first of those. Next must be the next call.

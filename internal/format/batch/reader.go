@@ -232,6 +232,10 @@ func (r *Reader) readTimes() bool {
 	if len(r.T) > 0 {
 		base = r.T[0]
 	}
+	if at, size := packed.LoneTime(r.rest, base); size > 0 {
+		r.T, r.times, r.rest, r.Repeats = append(r.spareT(), at), r.rest[:size], r.rest[size:], false
+		return true
+	}
 	t, block := r.spareT(), packed.Times{N: packed.BlockLen}
 	for block.N == packed.BlockLen {
 		size := block.Open(r.rest, base)

@@ -226,6 +226,12 @@ func Number(data []byte, at, n, i int) int64 {
 
 // ReadNumbers fills x from the numbers at data[at], which are as many.
 func ReadNumbers(x []int64, data []byte, at int) {
+	if size, end, ok := Even(data[min(at, len(data)-2):]); ok && size <= ShortField {
+		for i := range x {
+			x[i] = vector.Unzigzag(Short(data, 8*at+end+i*size, size))
+		}
+		return
+	}
 	var buffer [128]uint16
 	sizes := slices.Grow(buffer[:0], len(x))[:len(x)]
 	bit := ReadSizes(sizes, data, at)

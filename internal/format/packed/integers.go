@@ -24,9 +24,11 @@ func (k Kind) Value(integer int64) float64 {
 
 // Convert returns the integer that stands for the same value as one of another kind does, if there is one.
 func (k Kind) Convert(integer int64, from Kind) (_ int64, ok bool) {
-	const small = 1 << 31
-	if more := k - from; from >= decimal && more < Kind(len(tens)) && uint64(integer+small) < 2*small {
-		return integer * tens[more], true // both are exact as floats, and their quotients are one number
+	if scaled, ok := k.Scale(integer, from); ok {
+		return scaled, true
+	}
+	if k == from {
+		return integer, true
 	}
 	v := from.Value(integer)
 	if k >= decimal && !(math.Abs(v)*scales[k&lastKind] < maxInteger) {
@@ -36,11 +38,39 @@ func (k Kind) Convert(integer int64, from Kind) (_ int64, ok bool) {
 	return integer, math.Float64bits(k.Value(integer)) == math.Float64bits(v)
 }
 
-var tens = [...]int64{1, 1e1, 1e2, 1e3, 1e4}
+// Scale is a quick Convert, which fails unless the kinds are the same, or the integer only gains a few zeros. Both it and
+// the result are then exact as floats, so their quotients are one number.
+func (k Kind) Scale(integer int64, from Kind) (_ int64, ok bool) {
+	f := &factors[k<<4|from&lastKind]
+	return integer * f.factor, uint64(integer+1<<31) < f.limit
+}
+
+// factors has, for two kinds, what one's integers are multiplied by, and a limit for those once 2^31 is added.
+var factors = func() (all [256]struct {
+	factor int64
+	limit  uint64
+}) {
+	for from := range Kind(lastKind + 1) {
+		all[from<<4|from].factor, all[from<<4|from].limit = 1, math.MaxUint64
+		for k, factor := from+1, int64(10); from >= decimal && k <= min(from+4, lastKind); k, factor = k+1, 10*factor {
+			all[k<<4|from].factor, all[k<<4|from].limit = factor, 1<<32
+		}
+	}
+	return all
+}()
 
 // Outweighs reports whether a value of another kind takes over a byte more as one of this kind.
 func (k Kind) Outweighs(other Kind) bool {
 	return k == double && other != double || other >= decimal && k > other+2
+}
+
+// ShortInteger is a quick FirstInteger, which needs four bytes of src, and fails unless that is a decimal of up to three.
+func ShortInteger(src []byte) (k Kind, integer int64, ok bool) {
+	w := binary.LittleEndian.Uint32(src)
+	ends := ^w & 0x80808000
+	x := w & (ends ^ (ends - 1))
+	x = x>>8&0x7f | x>>9&(0x7f<<7) | x>>10&(0x7f<<14)
+	return Kind(w & lastKind), int64(x>>1) ^ -int64(x&1), ends != 0 && w&(lastKind&^1) != 0
 }
 
 // FirstInteger returns that of a block of values, which ValuesSize must have accepted, and the place after it.

@@ -30,13 +30,8 @@ func Len(times []byte) int {
 // ReadPoints fills t and v, which have room for BlockLen, from sound blocks, and returns how many points those have.
 // If values is nil, they follow the times.
 func ReadPoints(t []int64, v []float64, times, values []byte, base int64) (n int) {
-	var size int
-	if n = int(times[0] >> 5); n == 1 {
-		var x uint64
-		x, size = uvarint(times, 1)
-		unit := Unit(times[0] & 3)
-		t[0] = (unit.Count(base) + vector.Unzigzag(x)) * unit.Nanos()
-	} else {
+	first, size := LoneTime(times, base)
+	if t[0], n = first, 1; size == 0 {
 		var block Times
 		size = block.Open(times, base)
 		n = len(block.Append(t[:0]))
@@ -50,6 +45,19 @@ func ReadPoints(t []int64, v []float64, times, values []byte, base int64) (n int
 		ReadBlock(v[:n], values)
 	}
 	return n
+}
+
+// LoneTime reads a block of one time, and returns its size. That is zero for any other block, and for a damaged one.
+func LoneTime(src []byte, base int64) (t int64, size int) {
+	if len(src) < 2 || src[0]>>5 != 1 {
+		return 0, 0
+	}
+	x, size := uvarint(src, 1)
+	if size > len(src) {
+		return 0, 0
+	}
+	unit := Unit(src[0] & 3)
+	return (unit.Count(base) + vector.Unzigzag(x)) * unit.Nanos(), size
 }
 
 // LoneValue returns the first value of a sound block.

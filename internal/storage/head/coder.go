@@ -12,6 +12,8 @@ import (
 const (
 	// A row needs so many fragments, and one for so many of its places, or its directory would outweigh them.
 	leastFragments, placesPerFragment = 8, 4
+	// A point takes under 256 bits, so a directory holds the sizes of so many.
+	surelyListed = packed.MaxTotal / 256
 	// About one row in so many brings a new reference, as values drift away from the old one.
 	renewEvery = 24
 )
@@ -29,7 +31,6 @@ type Coder struct {
 	values   []uint64 // as the row lists them, like the next
 	steps    []uint64
 	sizes    []uint16
-	total    int // of those
 	starts   [packed.Second + 1]start
 	data     []byte
 	fresh    reference
@@ -82,7 +83,13 @@ func (c *Coder) Add(place int, as series.Type, t []int64, values []byte) {
 	at, n := len(c.x), len(c.t)-c.lastTimes
 	c.x, c.order = lengthened(c.x, n)[:at+n], append(c.order, uint16(place))
 	c.reach(place)
-	c.columns[place] = column{times: int32(c.lastTimes), integers: int32(at), n: uint8(n), kind: packed.ReadIntegers(c.x[at:], values), as: as}
+	col := &c.columns[place]
+	col.times, col.integers, col.n, col.as = int32(c.lastTimes), int32(at), uint8(n), as
+	if n == 1 {
+		col.kind, c.x[at], _ = packed.FirstInteger(values)
+	} else {
+		col.kind = packed.ReadIntegers(c.x[at:], values)
+	}
 }
 
 // reach makes room for the column of a place.
@@ -101,14 +108,22 @@ type Field struct {
 
 // AddFields is Add for fields that have the one time of the last fragment.
 func (c *Coder) AddFields(fields []Field, data []byte) {
-	x, order, times := c.x, c.order, int32(c.lastTimes)
+	highest := uint16(0)
 	for _, f := range fields {
-		kind, integer, _ := packed.FirstInteger(data[f.At:])
-		c.reach(int(f.Place))
-		c.columns[f.Place] = column{times: times, integers: int32(len(x)), n: 1, kind: kind, as: f.Type}
-		x, order = append(x, integer), append(order, f.Place)
+		c.order, highest = append(c.order, f.Place), max(highest, f.Place)
 	}
-	c.x, c.order = x, order
+	c.reach(int(highest))
+	from := len(c.x)
+	c.x = lengthened(c.x, len(fields))[:from+len(fields)]
+	x, columns, times := c.x[from:], c.columns, int32(c.lastTimes)
+	for i, f := range fields {
+		kind, integer, ok := packed.ShortInteger(data[f.At:])
+		if !ok {
+			kind, integer, _ = packed.FirstInteger(data[f.At:])
+		}
+		col := &columns[f.Place]
+		x[i], col.times, col.integers, col.n, col.kind, col.as = integer, times, int32(from+i), 1, kind, f.Type
+	}
 }
 
 func (c *Coder) timesOf(col *column) []int64    { return c.t[col.times:][:col.n] }
@@ -145,7 +160,7 @@ func (c *Coder) Row(rs *Rows, salt uint32) (_ Row, ok bool) {
 			return Row{}, false
 		}
 	}
-	if c.total > packed.MaxTotal {
+	if len(c.x) > surelyListed && c.totalSize() > packed.MaxTotal {
 		return Row{}, false
 	}
 	r := Row{span: c.span, ref: ref, places: ref.places, fragments: uint16(len(c.order))}
@@ -159,6 +174,13 @@ func (c *Coder) Row(rs *Rows, salt uint32) (_ Row, ok bool) {
 	return r, len(c.data) <= math.MaxUint16
 }
 
+func (c *Coder) totalSize() (bits int) {
+	for _, size := range c.sizes {
+		bits += int(size)
+	}
+	return bits
+}
+
 // isDue goes by chance, and not by a count of rows, since all writes under way would see the same count.
 func isDue(t int64, salt uint32) bool {
 	x := (uint64(t) + uint64(salt)) * 0x9e3779b97f4a7c15
@@ -168,36 +190,36 @@ func isDue(t int64, salt uint32) bool {
 
 // list works out the row's values, steps and sizes. It reports whether all fragments have the expected traits and types.
 func (c *Coder) list() bool {
-	e, at, total := &c.expected, 0, 0
+	e := &c.expected
 	c.sizes, c.values, c.steps = lengthened(c.sizes[:0], len(e.traits))[:len(e.traits)], lengthened(c.values[:0], len(c.x)), c.steps[:0]
 	clear(c.sizes)
-	for place := range c.columns {
-		col := &c.columns[place]
+	columns, x, values, at := c.columns, c.x, c.values, 0
+	sizes, all, integers := c.sizes[:len(columns)], e.traits[:len(columns)], e.integers[:len(columns)]
+	for place := range columns {
+		col := &columns[place]
 		if col.n == 0 {
 			continue
 		}
-		if col.as != series.Type(e.types[place>>3]>>(place&7)&1) {
-			return false
-		}
-		kind, previous, all := traits(e.traits[place]).kind(), e.integers[place], uint64(0)
-		for _, integer := range c.integersOf(col) {
-			if kind != col.kind {
-				var fits bool
-				if integer, fits = kind.Convert(integer, col.kind); !fits {
+		kind, previous, changes := traits(all[place]).kind(), integers[place], uint64(0)
+		for i, end := int(col.integers), int(col.integers)+int(col.n); i < end; i++ {
+			integer, fits := kind.Scale(x[i], col.kind)
+			if !fits {
+				if integer, fits = kind.Convert(x[i], col.kind); !fits {
 					return false
 				}
 			}
 			change := vector.Zigzag(integer - previous)
-			c.values[at], at, all, previous = change, at+1, all|change, integer
+			values[at], at, changes, previous = change, at+1, changes|change, integer
 		}
-		if c.shared {
-			c.sizes[place] = uint16(packed.SignedSize(all | 1))
-		} else if !c.listTimes(place, col, int(col.n)*packed.SignedSize(all)) {
+		if col.as != series.Type(e.types[place>>3]>>(place&7)&1) {
 			return false
 		}
-		total += int(c.sizes[place])
+		if c.shared {
+			sizes[place] = uint16(packed.SignedSize(changes | 1))
+		} else if !c.listTimes(place, col, int(col.n)*packed.SignedSize(changes)) {
+			return false
+		}
 	}
-	c.total = total
 	return true
 }
 
