@@ -70,17 +70,53 @@ func Find(data []byte, at, n, i int) (before, size, end int) {
 	if log == 0 {
 		return i * least, least, 8 * (at + 2)
 	}
-	// Rows differ in their widths, so nothing branches on that.
-	codes, bit, masks := at+2+sumBytes(n<<log), i<<log, &laneMasks[log]
+	codes, bit := at+2+sumBytes(n<<log), i<<log
 	all := word(data, codes+bit>>6<<3)
-	x := all & (1<<(bit&63) - 1)
+	sum := sumCodes(all&(1<<(bit&63)-1), &laneMasks[log])
+	if bit >= 64 {
+		sum += int(word(data, at+bit>>6<<1) & math.MaxUint16)
+	}
+	return i*least + unit*sum, least + unit*int(all>>(bit&63)&laneMasks[log][4]), 8*codes + (n<<log+7)&^7
+}
+
+// sumCodes has no branch on their width, in which rows differ.
+func sumCodes(x uint64, masks *[5]uint64) int {
 	x = x&masks[0] + x>>2&masks[1]
 	x = x&masks[2] + x>>4&masks[3]
-	sum := (x&0x00ff00ff00ff00ff + x>>8&0x00ff00ff00ff00ff) * 0x0001000100010001 >> 48
-	if bit >= 64 {
-		sum += word(data, at+bit>>6<<1) & math.MaxUint16
+	return int((x&0x00ff00ff00ff00ff + x>>8&0x00ff00ff00ff00ff) * 0x0001000100010001 >> 48)
+}
+
+// Finder is a quick Find for one place in many directories, each at the start of its data, whose codes have four bits.
+type Finder struct {
+	place, codes, sum, end int // where the place's word of codes is, its sum, and the bit after the directory
+	before, sumMask        uint64
+}
+
+// NewFinder returns one for a place among n.
+func NewFinder(n, i int) Finder {
+	codes, word := 2+sumBytes(4*n), i/16
+	return Finder{i, codes + 8*word, 2 * word, 8*codes + (4*n+7)&^7, 1<<(i%16*4) - 1, uint64(min(word, 1)) * math.MaxUint16}
+}
+
+// Codes returns the head of a directory and the place's word of codes, if the Finder can read it.
+func (f *Finder) Codes(data []byte) (head int, codes uint64, ok bool) {
+	if head = int(binary.LittleEndian.Uint16(data)); head>>13 != 2 || f.codes+8 > len(data) {
+		return 0, 0, false
 	}
-	return i*least + unit*int(sum), least + unit*int(all>>(bit&63)&masks[4]), 8*codes + (n<<log+7)&^7
+	return head, binary.LittleEndian.Uint64(data[f.codes:]), true
+}
+
+// Size returns that of the place.
+func (f *Finder) Size(head int, codes uint64) int {
+	return head&maxLeast + (head>>7&(maxUnit-1)+1)*int(codes>>(f.place*4&63)&15)
+}
+
+// Bit returns where the place's field begins.
+func (f *Finder) Bit(data []byte, head int, codes uint64) int {
+	const nibbles = 0x0f0f0f0f0f0f0f0f
+	codes &= f.before
+	sum := (codes&nibbles+codes>>4&nibbles)*0x0101010101010101>>56 + uint64(binary.LittleEndian.Uint16(data[f.sum:]))&f.sumMask
+	return f.end + f.place*(head&maxLeast) + (head>>7&(maxUnit-1)+1)*int(sum)
 }
 
 // laneMasks has, for each width of codes, two masks that sum them in fours of bits, two that do so in bytes, and one for a code.
@@ -131,7 +167,7 @@ func AppendDirectory(dst []byte, sizes []uint16) []byte {
 	}
 	for tried := uint(1); tried <= 3; tried++ {
 		step := max((most-least-1)/int(laneMasks[tried][4]), sum/(math.MaxUint16-n)) + 1
-		if wasted := 5*n<<tried/2 + n*(step-1); step <= maxUnit && wasted < waste {
+		if wasted := codeWaste[tried]*n + n*(step-1); step <= maxUnit && wasted < waste {
 			log, unit, waste = tried, step, wasted
 		}
 	}
@@ -143,6 +179,9 @@ func AppendDirectory(dst []byte, sizes []uint16) []byte {
 	}
 	return appendCodes(binary.LittleEndian.AppendUint16(dst, uint16(int(log)<<13|(unit-1)<<7|least)), sizes, least, unit, log)
 }
+
+// codeWaste is the half bits that a code counts as. Those of eight bits count more, as a Finder cannot read them.
+var codeWaste = [4]int{1: 5, 2: 10, 3: 32}
 
 func appendCodes(dst []byte, sizes []uint16, least, unit int, log uint) []byte {
 	sums, at := len(dst), len(dst)+sumBytes(len(sizes)<<log)

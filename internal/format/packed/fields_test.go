@@ -45,6 +45,10 @@ func TestADirectoryRoundsSizesUpButForZeros(t *testing.T) {
 			if before != sum || size != int(sizes[i]) || end != 8*len(data) || sizes[i] < asked[i] || asked[i] == 0 && size > 0 {
 				t.Fatalf("%d became %d after %d, and is found as %d after %d", asked[i], sizes[i], sum, size, before)
 			}
+			quick := NewFinder(len(sizes), i)
+			if head, codes, ok := quick.Codes(data[1:]); ok && (quick.Bit(data[1:], head, codes) != end-8+before || quick.Size(head, codes) != size) {
+				t.Fatalf("a Finder does not have %d at %d", size, end-8+before)
+			}
 			sum += size
 		}
 	}

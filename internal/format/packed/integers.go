@@ -22,6 +22,22 @@ func (k Kind) Value(integer int64) float64 {
 	}
 }
 
+// ReadChanges fills v from zigzag fields of one size, each of which is an integer less the one before it.
+func (k Kind) ReadChanges(v []float64, integer int64, data []byte, bit, size int) {
+	if k < decimal || size > ShortField {
+		for i := range v {
+			integer += Signed(data, bit+i*size, size)
+			v[i] = k.Value(integer)
+		}
+		return
+	}
+	scale, mask := scales[k&lastKind], uint64(1)<<(size&63)-1
+	for i := range v {
+		integer += vector.Unzigzag(word(data, bit>>3) >> (bit & 7) & mask)
+		v[i], bit = float64(integer)/scale, bit+size
+	}
+}
+
 // Convert returns the integer that stands for the same value as one of another kind does, if there is one.
 func (k Kind) Convert(integer int64, from Kind) (_ int64, ok bool) {
 	if scaled, ok := k.Scale(integer, from); ok {

@@ -47,17 +47,21 @@ func (r *Row) fragmentCount(place, bit int) int {
 	if packed.Short(data, bit, 1) == 0 {
 		return 1
 	}
-	n, _ := readCount(data, bit+1+r.offsetBits(r.ref.traitsOf(place).unit()))
+	n, _, _ := readCount(data, bit+1+r.offsetBits(r.ref.traitsOf(place).unit()))
 	return n
 }
 
-func readCount(data []byte, bit int) (n, end int) {
-	x := int(packed.Short(data, bit, countBits+longCountBits))
-	if x&longCount < longCount {
-		return 2 + x&longCount, bit + countBits
+// readCount also reads the width of the steps that follows it.
+func readCount(data []byte, bit int) (n, width, end int) {
+	x, size := int(packed.Short(data, bit, countBits+longCountBits+stepWidthBits)), countBits
+	if n = 2 + x&longCount; n == 2+longCount {
+		n, size = max(1, x>>countBits&(1<<longCountBits-1)), countBits+longCountBits
 	}
-	return max(1, x>>countBits), bit + countBits + longCountBits
+	return n, x >> size & (1<<stepWidthBits - 1), bit + size + stepWidthBits
 }
+
+// coded is memory for a coded row.
+func (r *Row) coded() []byte { return unsafe.Slice(r.start, r.size) }
 
 // soundCoded reports whether the row can be read.
 func (r *Row) soundCoded() bool {
@@ -102,21 +106,22 @@ func (p *placeReader) read(r *Row, t []int64, v []float64) (n int) {
 	if p.absent {
 		return 0
 	}
-	data, at := unsafe.Slice(r.start, r.size), 0
+	if r.shared == 0 {
+		_, ends := p.readFragments(unsafe.Slice(r, 1), r.index, t, v, 0, make([]int32, 1, 2))
+		return int(ends[len(ends)-1])
+	}
+	data, at := r.coded(), 0
 	if t[0], n = r.first, int(r.shared); n > 1 {
 		var times packed.Times
 		at = times.Open(data, r.first)
 		times.Append(t[:0])
 	}
-	switch before, size, bit := packed.Find(data, at, int(r.places), p.place); {
-	case size == 0:
+	before, size, bit := packed.Find(data, at, int(r.places), p.place)
+	if size == 0 {
 		return 0
-	case n == 0:
-		return p.readFragment(r, t, v, bit+before, size)
-	default:
-		readValues(v[:n], data, bit+n*before, size, p.traits.kind(), p.integer)
-		return n
 	}
+	p.traits.kind().ReadChanges(v[:n], p.integer, data, bit+n*before, size)
+	return n
 }
 
 // location is the first bit and the size that a coded row's directory has for a place.
@@ -127,77 +132,83 @@ func (r *Row) locate(place int) location {
 	if place >= int(r.places) {
 		return location{}
 	}
-	before, size, end := packed.Find(unsafe.Slice(r.start, r.size), r.directory(), int(r.places), place)
+	before, size, end := packed.Find(r.coded(), r.directory(), int(r.places), place)
 	return location{end + before, size}
 }
 
-// readLines reads the first of some rows, for as long as each has one time and the last reference, and returns how many.
-// Those are the usual rows of line protocol.
-func (p *placeReader) readLines(rows []Row, upTo uint64, t []int64, v []float64) (read, n int) {
-	if p.absent || p.ref == nil {
-		return 0, 0
-	}
+// readLines is readFragments for rows that have one time, as most of line protocol do. t and v have room for all.
+func (p *placeReader) readLines(rows []Row, upTo uint64, t []int64, v []float64, n int, ends []int32) (read int, _ []int32) {
 	kind, integer, place, ref := p.traits.kind(), p.integer, p.place, p.ref
 	for i := range rows {
 		r := &rows[i]
 		if r.ref != ref || r.shared != 1 || r.index > upTo {
-			return i, n
+			return i, ends
 		}
-		data := unsafe.Slice(r.start, r.size)
+		data := r.coded()
 		size, bit, even := packed.Even(data)
-		if even {
-			bit += place * size
-		} else {
-			var before int
-			before, size, bit = packed.Find(data, 0, int(r.places), place)
-			bit += before
+		if bit += place * size; !even {
+			at := r.locate(place)
+			bit, size = at.bit, at.size
 		}
+		if size == 0 {
+			continue
+		}
+		change := vector.Unzigzag(packed.Short(data, bit, size))
 		if size > packed.ShortField {
-			return i, n
+			change = packed.Signed(data, bit, size)
 		}
-		if size > 0 {
-			t[n], v[n] = r.first, kind.Value(integer+vector.Unzigzag(packed.Short(data, bit, size)))
-			n++
-		}
+		t[n], v[n], n, ends = r.first, kind.Value(integer+change), n+1, append(ends, int32(n+1))
 	}
-	return len(rows), n
+	return len(rows), ends
 }
 
-func (p *placeReader) readFragment(r *Row, t []int64, v []float64, bit, size int) (n int) {
-	data, end, unit := unsafe.Slice(r.start, r.size), bit+size, p.traits.unit()
-	offsetBits := r.offsetBits(unit)
-	start := packed.Short(data, bit, min(size, packed.ShortField))
-	at, nanos := unit.Count(r.first)+int64(start>>1&(1<<(offsetBits&63)-1)), unit.Nanos()
-	t[0], bit = at*nanos, bit+1+offsetBits
-	if start&1 == 0 {
-		change := vector.Unzigzag(start >> ((1 + offsetBits) & 63))
-		if size > packed.ShortField {
-			change = packed.Signed(data, bit, end-bit)
+// readFragments reads the first of some rows, for as long as they have the last reference and times for each fragment, and
+// t and v have room for a block after n. It appends where each fragment ends in those, and returns how many rows it has come to.
+func (p *placeReader) readFragments(rows []Row, upTo uint64, t []int64, v []float64, n int, ends []int32) (read int, _ []int32) {
+	kind, unit, finder := p.traits.kind(), p.traits.unit(), packed.NewFinder(int(p.ref.places), p.place)
+	nanos, room := unit.Nanos(), min(len(t), len(v))-packed.BlockLen
+	for i := range rows {
+		r := &rows[i]
+		if r.ref != p.ref || r.shared > 0 || r.index > upTo || n > room {
+			return i, ends
 		}
-		v[0] = p.traits.kind().Value(p.integer + change)
-		return 1
+		var at location
+		data := r.coded()
+		if head, codes, ok := finder.Codes(data); !ok {
+			at = r.locate(p.place)
+		} else if at.size = finder.Size(head, codes); at.size > 0 {
+			at.bit = finder.Bit(data, head, codes)
+		}
+		if at.size == 0 {
+			continue
+		}
+		start, offsetBits := packed.Short(data, at.bit, min(at.size, packed.ShortField)), r.offsetBits(unit)&63
+		first := unit.Count(r.first) + int64(start>>1&(1<<offsetBits-1))
+		t[n] = first * nanos
+		switch bit, end := at.bit+1+offsetBits, at.bit+at.size; {
+		case start&1 != 0:
+			n += p.readSeveral(data, bit, end, first, t[n:], v[n:])
+		case at.size <= packed.ShortField:
+			v[n], n = kind.Value(p.integer+vector.Unzigzag(start>>1>>offsetBits)), n+1
+		default:
+			v[n], n = kind.Value(p.integer+packed.Signed(data, bit, end-bit)), n+1
+		}
+		ends = append(ends, int32(n))
 	}
+	return len(rows), ends
+}
+
+// readSeveral reads a fragment from its count on. at is its first time, in the place's unit.
+func (p *placeReader) readSeveral(data []byte, bit, end int, at int64, t []int64, v []float64) (n int) {
 	if !p.stepped {
-		p.stepped, p.step = true, packed.Number(r.ref.data, int(r.ref.steps), int(r.places), p.place)
+		p.stepped, p.step = true, packed.Number(p.ref.data, int(p.ref.steps), int(p.ref.places), p.place)
 	}
-	n, bit = readCount(data, bit)
-	width := int(packed.Short(data, bit, stepWidthBits))
-	bit += stepWidthBits
-	for i := 1; i < n; i, bit = i+1, bit+width {
-		at += p.step + vector.Unzigzag(packed.Short(data, bit, width))
+	n, width, bit := readCount(data, bit)
+	step, nanos := p.step, p.traits.unit().Nanos()
+	for i := 1; i < len(t[:n]); i, bit = i+1, bit+width {
+		at += step + vector.Unzigzag(packed.Short(data, bit, width))
 		t[i] = at * nanos
 	}
-	readValues(v[:n], data, bit, int(uint32(max(0, end-bit))/uint32(n)), p.traits.kind(), p.integer)
+	p.traits.kind().ReadChanges(v[:n], p.integer, data, bit, int(uint32(max(0, end-bit))/uint32(n)))
 	return n
-}
-
-func readValues(v []float64, data []byte, bit, width int, kind packed.Kind, integer int64) {
-	for i := range v {
-		if width <= packed.ShortField {
-			integer += vector.Unzigzag(packed.Short(data, bit+i*width, width))
-		} else {
-			integer += packed.Signed(data, bit+i*width, width)
-		}
-		v[i] = kind.Value(integer)
-	}
 }

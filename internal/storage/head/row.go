@@ -54,7 +54,7 @@ func (r *Row) memory() []byte {
 	if r.ref == nil {
 		return unsafe.Slice(r.start, plainHeaderBytes+int(r.size))
 	}
-	return unsafe.Slice(r.start, r.size)
+	return r.coded()
 }
 
 // count returns how many points a place has.

@@ -7,7 +7,6 @@ import (
 	"unsafe"
 
 	"github.com/shardline/shardline/internal/base/vector"
-	"github.com/shardline/shardline/internal/format/packed"
 )
 
 // Rows has the fragments that a device's series got together, a row for each write.
@@ -137,51 +136,44 @@ func (rs *Rows) Ends() (list, slab uintptr) {
 // warmTogether is how many rows' cache misses overlap.
 const warmTogether = 32
 
-// warm starts to load the references of some rows, and their directories up to a place. For a line that is about where
-// its value lies.
+// warm starts to load what some rows have for a place. It guesses that each has that about where the middle one does.
 func warm(rows []Row, place int) {
-	var buffer [3 * warmTogether]uintptr
+	if len(rows) == 0 {
+		return
+	}
+	const spread = 32 // half a cache line
+	var (
+		buffer [4 * warmTogether]uintptr
+		guess  = uintptr(place)
+	)
+	if middle := &rows[len(rows)/2]; middle.ref != nil {
+		guess = uintptr(middle.locate(place).bit / 8)
+	}
 	for some := range slices.Chunk(rows, warmTogether) {
-		var (
-			n    uint
-			last *reference
-		)
+		n, last := uint(0), (*reference)(nil)
 		for i := range some {
 			r := &some[i]
 			start := uintptr(unsafe.Pointer(r.start))
-			buffer[n], buffer[n+1], buffer[n+2] = start, start+uintptr(place), uintptr(unsafe.Pointer(r.ref))
-			if n += 2; r.ref != last {
-				n, last = n+1, r.ref
+			buffer[n], buffer[n+1], buffer[n+2] = start, start+guess+spread, start+guess-spread
+			if n += 3; r.ref != last {
+				buffer[n], n, last = uintptr(unsafe.Pointer(r.ref)), n+1, r.ref
 			}
 		}
 		vector.Touch(buffer[:n])
 	}
 }
 
-// locateAll locates a place in the first of some rows, while they are coded and have fragments with times of their own.
-// It starts to load what it finds, and returns how many rows it has come to.
-func locateAll(rows []Row, place int, into *[warmTogether]location) (located int) {
-	var (
-		buffer [4 * warmTogether]uintptr
-		n      uint
-		last   *reference
-	)
-	for ; located < min(len(rows), warmTogether); located++ {
-		r := &rows[located]
-		if r.ref == nil || r.shared > 0 || place >= int(r.places) {
-			break
-		}
-		before, size, end := packed.Find(unsafe.Slice(r.start, r.size), 0, int(r.places), place)
-		into[located] = location{end + before, size}
-		buffer[n], n = uintptr(unsafe.Pointer(r.start))+uintptr((end+before)>>3), n+1
-		if ref := r.ref; ref != last {
-			data := uintptr(unsafe.Pointer(unsafe.SliceData(ref.data)))
-			buffer[n], buffer[n+1], buffer[n+2] = data+uintptr(place), data+uintptr(ref.integers), data+uintptr(ref.steps)
-			n, last = n+3, ref
+// warmReferences follows warm, and goes one pointer further.
+func warmReferences(rows []Row, place int) {
+	var last *reference
+	for i := range rows {
+		if ref := rows[i].ref; ref != last && ref != nil {
+			data, share := uintptr(unsafe.Pointer(unsafe.SliceData(ref.data))), uintptr(place*int(ref.steps-uint32(ref.integers)))/uintptr(ref.places)
+			integers := data + uintptr(ref.integers)
+			vector.Touch([]uintptr{data + uintptr(place), integers, integers + share, data + uintptr(ref.steps)})
+			last = ref
 		}
 	}
-	vector.Touch(buffer[:n])
-	return located
 }
 
 // Bytes returns the memory that the rows and their references count as.

@@ -23,6 +23,7 @@ type Selection struct {
 
 	shape  Shape
 	layout layout
+	warmed *Rows
 	// The points of the fragments that reach into the span, as they came.
 	cameT     []int64
 	cameV     []float64
@@ -51,7 +52,7 @@ func Between(first, last int64) *Selection {
 }
 
 // Reset forgets the last head, which may be of another state than the next.
-func (s *Selection) Reset() { s.shape = noShape }
+func (s *Selection) Reset() { s.shape, s.warmed = noShape, nil }
 
 // Bytes returns about how much memory it holds.
 func (s *Selection) Bytes() int { return 16 * cap(s.cameT) }
@@ -106,16 +107,13 @@ func (s *Selection) addRows(h *Head) (late bool) {
 		return false
 	}
 	own := len(s.cameT)
-	warm(rows, reader.place)
+	if h.rows != s.warmed { // the series before has loaded them
+		warm(rows, reader.place)
+		warmReferences(rows, reader.place)
+	}
+	s.warmed = h.rows
 	for len(rows) > 0 {
-		read := 0
-		if rows[0].shared == 0 && !s.indexed {
-			read = s.addFragments(&reader, rows)
-		}
-		if read == 0 {
-			read = s.addRow(&reader, rows)
-		}
-		rows = rows[read:]
+		rows = rows[s.addRow(&reader, rows):]
 	}
 	return (h.rows.overlaps || own > 0) && !slices.IsSorted(s.cameT)
 }
@@ -128,55 +126,33 @@ func (s *Selection) room(more int) (t []int64, v []float64) {
 	return s.cameT[:cap(s.cameT)], s.cameV[:cap(s.cameV)]
 }
 
-// addRow adds the first of some rows, and the lines after it. It returns how many rows that is.
+// addRow adds the first of some rows, and those after it that are like it. It returns how many rows that is.
 func (s *Selection) addRow(reader *placeReader, rows []Row) (read int) {
 	t, v := s.room(len(rows) + packed.BlockLen)
-	n, r := len(s.cameT), &rows[0]
-	if r.index <= s.upTo {
-		if n += reader.read(r, t[n:], v[n:]); n > len(s.cameT) {
-			s.cameEnds = append(s.cameEnds, int32(n))
-		}
+	n, r, ends := len(s.cameT), &rows[0], s.cameEnds
+	if r.ref != reader.ref && r.ref != nil {
+		reader.refer(r.ref)
 	}
-	if s.indexed {
-		for len(s.cameIndex) < n {
-			s.cameIndex = append(s.cameIndex, r.index)
+	switch together := r.ref != nil && !reader.absent && !s.indexed; {
+	case r.index > s.upTo:
+		return 1
+	case together && r.shared == 0:
+		read, ends = reader.readFragments(rows, s.upTo, t, v, n, ends)
+	case together && r.shared == 1:
+		read, ends = reader.readLines(rows, s.upTo, t, v, n, ends)
+	default:
+		if count := reader.read(r, t[n:], v[n:]); count > 0 {
+			ends = append(ends, int32(n+count))
 		}
-	} else {
-		var points int
-		read, points = reader.readLines(rows[1:], s.upTo, t[n:], v[n:])
-		for range points {
-			n++
-			s.cameEnds = append(s.cameEnds, int32(n))
-		}
+		read = 1
 	}
-	s.cameT, s.cameV = s.cameT[:n], s.cameV[:n]
-	return 1 + read
-}
-
-// addFragments adds the rows that locateAll comes to, and returns how many.
-func (s *Selection) addFragments(reader *placeReader, rows []Row) (read int) {
-	var locations [warmTogether]location
-	read = locateAll(rows, reader.place, &locations)
-	t, v := s.room(0)
-	n, ends := len(s.cameT), s.cameEnds
-	for i, at := range locations[:read] {
-		r := &rows[i]
-		if at.size == 0 || r.index > s.upTo {
-			continue
-		}
-		if r.ref != reader.ref {
-			reader.refer(r.ref)
-		}
-		if n+packed.BlockLen > min(len(t), len(v)) {
-			s.cameT, s.cameV = t[:n], v[:n]
-			t, v = s.room(packed.BlockLen)
-		}
-		if !reader.absent {
-			n += reader.readFragment(r, t[n:], v[n:], at.bit, at.size)
-			ends = append(ends, int32(n))
-		}
+	if len(ends) > len(s.cameEnds) {
+		n = int(ends[len(ends)-1])
+		s.cameT, s.cameV, s.cameEnds = t[:n], v[:n], ends
 	}
-	s.cameT, s.cameV, s.cameEnds = t[:n], v[:n], ends
+	for s.indexed && len(s.cameIndex) < n {
+		s.cameIndex = append(s.cameIndex, r.index)
+	}
 	return read
 }
 
