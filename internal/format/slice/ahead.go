@@ -5,12 +5,12 @@ import "github.com/shardline/shardline/internal/base/vector"
 // The methods here start reads, and wait for none but those that tell them offsets. They change no result, and leave
 // any error to the reads that follow.
 
-// BytesPerPoint returns about the size of a point, with its share of the pyramid. It takes no read.
-func (r *Run) BytesPerPoint() float64 { return float64(r.table-r.from) / float64(r.n) }
+// BytesPerPoint returns about the size of a point, with its share of the pyramid and of its clock. It takes no read.
+func (r *Run) BytesPerPoint() float64 { return float64(r.table-r.from+r.clock.size()) / float64(r.n) }
 
-// LeafBytesPerPoint returns the mean size of a point in the leaves of a run that has a tier.
+// LeafBytesPerPoint returns the mean size of a point in the leaves and the clock of a run that has a tier.
 func (r *Run) LeafBytesPerPoint() float64 {
-	return float64(r.tier.leavesEnd-r.tier.leaves) / float64(r.n)
+	return float64(r.tier.leavesEnd-r.tier.leaves+r.clock.size()) / float64(r.n)
 }
 
 // ReadWholeAhead starts reading all of the run but its sieves, unless what lies beyond the given share of it costs more
@@ -22,11 +22,12 @@ func (r *Run) ReadWholeAhead(share float64) bool {
 	} else if !r.even { // ranks take the pyramid too
 		spared *= 2
 	}
-	if float64(r.table-from)*(1-share) > float64(spared) {
+	if float64(r.table-from+r.clock.size())*(1-share) > float64(spared) {
 		return false
 	}
 	if r.file.src != nil {
 		r.file.ahead(from, r.table+(r.units()+1)*offsetSize, Points)
+		r.file.ahead(r.clock.from, r.clock.to, Points)
 	}
 	return true
 }
@@ -37,7 +38,7 @@ func (r *Reader) ReadTimesAhead(first, last int64) bool {
 	run := &r.run
 	most := float64(16 * run.Price())
 	if !run.HasTier() || run.even || run.file.src == nil ||
-		share(run.first, run.first+(last-first), run.last)*float64(run.tier.leavesEnd-run.from) > most {
+		share(run.first, run.first+(last-first), run.last)*float64(run.tier.leavesEnd-run.from+run.clock.size()) > most {
 		return false
 	}
 	a, b := r.guessLeaf(first), r.guessLeaf(last)
@@ -93,7 +94,15 @@ func (r *Run) ReadLeadAhead(lead int) {
 
 // leadEnd returns about the offset after the leaves of the first so many points of a run with a tier.
 func (r *Run) leadEnd(lead int) int {
-	return min(r.tier.leavesEnd, r.tier.leaves+int(float64(lead)*r.LeafBytesPerPoint()))
+	return min(r.tier.leavesEnd, r.tier.leaves+r.leadBytes(lead, r.tier.leavesEnd-r.tier.leaves))
+}
+
+// leadBytes returns about how many of the bytes of all the run's leaves belong to its first so many points.
+func (r *Run) leadBytes(lead, all int) int {
+	lead, own := min(lead, r.n), r.clock.firstLeaf*LeafLen
+	times := float64(r.clock.size()) / float64(max(r.n-own, 1)) // for each point
+	values := (float64(all) - float64(times*float64(own))) / float64(r.n)
+	return min(all, max(0, int(float64(values*float64(lead))+float64(times*float64(min(lead, own))))))
 }
 
 // Price is Source.Price.

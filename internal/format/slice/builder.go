@@ -24,6 +24,7 @@ type Builder struct {
 
 	encoder encoder
 	huller  Huller
+	sharer  sharer
 
 	strings []string // with t, the points of the unfinished block of text
 	hasText bool
@@ -66,10 +67,22 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 // Finish returns the file, which the caller then owns, and empties the Builder.
 func (b *Builder) Finish() []byte {
 	b.endRun()
+	var clockParts []byte
+	if len(b.sharer.uses) > 0 {
+		clockParts = b.addClocks()
+	}
+	b.sharer = sharer{}
+	return b.endFile(clockParts)
+}
+
+// endFile adds the directory, and returns the file.
+func (b *Builder) endFile(clockParts []byte) []byte {
 	label := le.AppendUint16([]byte(magic), b.version())
 	label = appendUint40(appendUint40(label, len(b.ids)/idSize), len(b.data))
-	data := buffers.Grow(b.data, len(b.ids)+len(b.entries)+len(b.tiers)+vector.Overread)
-	data = append(append(append(append(data, b.ids...), b.entries...), b.tiers...), make([]byte, vector.Overread)...)
+	data := buffers.Grow(b.data, len(b.ids)+len(b.entries)+len(b.tiers)+len(clockParts)+vector.Overread)
+	for _, part := range [...][]byte{b.ids, b.entries, b.tiers, clockParts, noUnit[:vector.Overread]} {
+		data = append(data, part...)
+	}
 	copy(data[len(data)-footerSize:], appendChecksum(le.AppendUint32(label, uint32(len(b.tiers)/tierSize)), 0, 0))
 	b.data, b.ids, b.entries, b.tiers, b.run = nil, b.ids[:0], b.entries[:0], b.tiers[:0], Run{}
 	b.hasText = false
@@ -102,7 +115,7 @@ func (b *Builder) endLeaf(withNode bool) {
 	b.reserve(len(b.t) * 16)
 	index, start := len(b.starts), len(b.data)
 	b.starts = append(b.starts, start)
-	b.data = appendChecksum(b.encoder.appendPoints(b.data, b.t, b.v), start, unitID{index: index}.seed(b.run.id))
+	b.data = appendChecksum(b.appendLeaf(b.data), start, unitID{index: index}.seed(b.run.id))
 
 	if index > 0 && b.t[0] <= b.run.last {
 		panic("slice: times out of order")
@@ -129,6 +142,13 @@ func (b *Builder) endLeaf(withNode bool) {
 		b.addNode(1, &s, b.t, b.v, func(i int) int { return index*LeafLen + i })
 	}
 	b.t, b.v = b.t[:0], b.v[:0]
+}
+
+func (b *Builder) appendLeaf(data []byte) []byte {
+	if b.Format != Version4 {
+		return b.encoder.appendPoints(data, b.t, b.v)
+	}
+	return b.encoder.appendValues(b.sharer.appendTimes(data, &b.encoder, b.t), b.v, true)
 }
 
 func (b *Builder) addNode(level int, s *summary, t []int64, v []float64, indexOf func(int) int) {
@@ -168,6 +188,8 @@ func (b *Builder) endRun() {
 	if len(b.t) > 0 {
 		b.endLeaf(top > 0)
 	}
+	b.reserve(vector.Overread)
+	b.sharer.endRun(&b.run, len(b.ids)/idSize, b.data, b.starts, &b.encoder)
 	for level := 1; level <= top; level++ {
 		if len(b.levels[level].nodes) > 0 {
 			b.endPage(level, level < top)
@@ -179,15 +201,20 @@ func (b *Builder) endRun() {
 	for level := 1; level <= top; level++ {
 		b.unshelve(&b.levels[level].sums)
 	}
+	b.addTable()
+	for k := range min(top+2, len(b.levels)) {
+		b.levels[k].clear()
+	}
+}
+
+// addTable ends a run whose units are in the file.
+func (b *Builder) addTable() {
 	table := len(b.data)
 	for _, start := range append(b.starts, table) {
 		b.data = appendUint40(b.data, start)
 	}
 	b.addEntry(table)
 	b.starts = b.starts[:0]
-	for k := range min(top+2, len(b.levels)) {
-		b.levels[k].clear()
-	}
 }
 
 // unshelve moves a shelf's units into the file.

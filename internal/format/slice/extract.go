@@ -13,7 +13,7 @@ import (
 // It decodes nothing, so a damaged unit is as damaged in the new file, and fails when it is read there.
 func (r *Run) Extract(maxBytes int) ([]byte, error) {
 	from, err := r.start()
-	if err != nil || r.table-from > maxBytes {
+	if err != nil || r.table-from+r.clock.size() > maxBytes {
 		return nil, err
 	}
 	var b Builder
@@ -34,6 +34,9 @@ func (r *Run) extractedBytes(from int) int {
 	size := r.table - from + (r.units()+1)*offsetSize + idSize + entrySize + vector.Overread
 	if r.HasTier() {
 		size += tierSize
+	}
+	if r.SharesClock() {
+		size += r.clock.size() + clockPartSize
 	}
 	return size
 }
@@ -65,18 +68,28 @@ func (r *Run) start() (int, error) {
 	return uint40(table), nil
 }
 
-// Copy adds a run as it is, after all with lower IDs. If it has no tier it may be given one. After an error the Builder is of no use.
+// Copy adds a run as it is, with its part of a clock, after all with lower IDs. If it has no tier it may be given one.
+// After an error the Builder is of no use.
 func (b *Builder) Copy(r *Run, t *Tier) error {
+	b.endRun()
+	if r.file.version == Version4 {
+		b.Format = Version4
+	}
+	if r.SharesClock() {
+		if err := b.sharer.copyClock(r, len(b.ids)/idSize); err != nil {
+			return err
+		}
+	}
+	return b.copyUnits(r, t)
+}
+
+func (b *Builder) copyUnits(r *Run, t *Tier) error {
 	from, err := r.start()
 	if err != nil {
 		return err
 	}
 	tableSize := (r.units() + 1) * offsetSize
-	b.endRun()
 	b.run = *r
-	if r.file.version == Version4 {
-		b.Format = Version4
-	}
 	b.reserve(t.Size() + r.table - from + tableSize + idSize + entrySize + vector.Overread)
 	if t != nil {
 		b.run.tier = t.tier

@@ -153,13 +153,14 @@ func (f *FieldRing) At(leaf int) *Fields { return &f[uint(leaf)%uint(len(f))] }
 func (r *Reader) Fields(first, end int, t, v *FieldRing) (stop int, err error) {
 	var leaves leafStream
 	var c cursor
-	r.openLeaves(&leaves, first, end)
+	r.openLeaves(&leaves, first, end, t != nil)
 	for index := first; index < end; index++ {
 		if index = r.usualFields(&leaves, t, v); index == end {
 			break
 		}
 		u, n := r.next(&leaves, &c), r.leafLen(index)
-		if t == nil && !c.skip(n) || t != nil && !c.fields(t.At(index), 0, n) {
+		shared := r.takeRows(&c)
+		if !shared && (t == nil && !c.skip(n) || t != nil && !c.fields(t.At(index), 0, n)) {
 			return index, r.err // damage too is found when the leaf is decoded whole
 		}
 		m := mode(c.b[c.at])
@@ -169,6 +170,12 @@ func (r *Reader) Fields(first, end int, t, v *FieldRing) (stop int, err error) {
 		}
 		if err := r.check(u, &c, c.at == c.end); err != nil {
 			return index, err
+		}
+		if shared && t != nil {
+			leaves.b = nil
+			if ok, err := r.rowFields(t.At(index), n); !ok {
+				return index, err
+			}
 		}
 	}
 	return end, nil

@@ -5,7 +5,7 @@ import "github.com/shardline/shardline/internal/base/vector"
 // lookAhead is how far before their turn the bytes of leaves are prefetched. Memory answers in less time than these take to decode.
 const lookAhead = 4 << 10
 
-// leafStream is neighbouring leaves whose bytes have been asked for together. Nothing else may be read between them.
+// leafStream is neighbouring leaves whose bytes have been asked for together. Reading anything else ends the life of b.
 type leafStream struct {
 	b           []byte // from the next leaf on, if that is at hand
 	index, last int    // of the next leaf, and after the last
@@ -16,11 +16,14 @@ type leafStream struct {
 }
 
 // openLeaves begins the leaves [first, end). If they cannot be had together, next finds them one by one.
-func (r *Reader) openLeaves(s *leafStream, first, end int) {
+func (r *Reader) openLeaves(s *leafStream, first, end int, withTimes bool) {
 	s.index, s.known, s.last = first, first, end
 	from, to, err := r.locate(unitID{index: first}, end-first)
 	if err != nil || from >= to || to > r.run.table {
 		return
+	}
+	if withTimes {
+		r.run.expectLeaves(first, end, from)
 	}
 	at, stop := r.run.place(from, to)
 	var b []byte

@@ -181,6 +181,12 @@ func (o *Outline) decodeStarts(c *cursor, nodes int) int {
 
 // decode reads the n points that end a unit.
 func (o *Outline) decode(c *cursor, n int) bool {
+	o.reset(n)
+	return o.decodeTimes(c, n) && o.decodeValues(c, n)
+}
+
+// reset makes room for n points.
+func (o *Outline) reset(n int) {
 	if cap(o.v.whole) < n+vector.GroupLen {
 		capacity := n + 2*vector.GroupLen
 		if n > LeafLen { // pages differ in length
@@ -189,9 +195,9 @@ func (o *Outline) decode(c *cursor, n int) bool {
 		o.t.fields, o.v.fields, o.t.whole, o.v.whole = make([]int32, capacity), make([]int32, capacity), make([]int64, capacity), make([]int64, capacity)
 	}
 	o.t.to, o.v.to = 0, 0
-	if !o.decodeTimes(c, n) {
-		return false
-	}
+}
+
+func (o *Outline) decodeValues(c *cursor, n int) bool {
 	start := c.at
 	o.mode = mode(c.b[start])
 	c.at++

@@ -33,6 +33,9 @@ type Reader struct {
 	later      []byte          // to prefetch while the next leaf is decoded
 	times      *[LeafLen]int64 // for Ranks
 	timesKey   int             // one more than their leaf
+	named      rows            // of the leaf last opened that has any
+	nextBlock  int             // the offset after the rows last decoded
+	window     *blockWindow
 	guide      guideCache
 	sieve      *sieveCache
 	block      *textBlock
@@ -113,6 +116,9 @@ func (r *Reader) open(c *cursor, u unitID) {
 	r.err = err
 	if from+crcSize >= to || to > min(r.run.table, from+maxUnitSize) {
 		return
+	}
+	if u.level == 0 {
+		r.run.expectLeaves(u.index, u.index+1, from)
 	}
 	b, err := r.run.bytes(from, to, r.run.table, u.kind())
 	r.err = err
@@ -207,6 +213,9 @@ func (r *Reader) readUnitsAhead(u unitID, j int, kind Kind) {
 		if from, to, _ := r.locate(u, count); from < to && to <= r.run.table {
 			from, to = r.run.place(from, to)
 			r.run.file.ahead(from, to, kind)
+			if u.level == 0 {
+				r.run.readClockAhead(u.index, u.index+count, kind)
+			}
 		}
 	}
 }
@@ -235,11 +244,7 @@ func (r *Reader) LeafOutline(index int) (*Outline, error) {
 			r.leaves[slot] = new(Outline)
 		}
 		r.leafKeys[slot] = 0
-		u := unitID{index: index}
-		var c cursor
-		c.ahead, r.later = r.later, nil
-		r.open(&c, u)
-		if err := r.check(u, &c, r.leaves[slot].decode(&c, r.leafLen(index))); err != nil {
+		if err := r.decodeLeaf(r.leaves[slot], index); err != nil {
 			return nil, err
 		}
 		r.leafKeys[slot] = index + 1
@@ -248,23 +253,47 @@ func (r *Reader) LeafOutline(index int) (*Outline, error) {
 	return r.leaves[slot], nil
 }
 
-// leafTimes decodes the times of a leaf, and not its values.
-func (r *Reader) leafTimes(index int) ([]int64, error) {
+func (r *Reader) decodeLeaf(o *Outline, index int) error {
+	u, n := unitID{index: index}, r.leafLen(index)
+	var c cursor
+	c.ahead, r.later = r.later, nil
+	r.open(&c, u)
+	if !r.takeRows(&c) {
+		return r.check(u, &c, o.decode(&c, n))
+	}
+	o.reset(n)
+	if err := r.check(u, &c, o.decodeValues(&c, n)); err != nil {
+		return err
+	}
+	return r.rowOutline(o, n)
+}
+
+// spareTimes returns the memory of leafTimes, which forgets what it had.
+func (r *Reader) spareTimes() *[LeafLen]int64 {
 	if r.times == nil {
 		r.times = new([LeafLen]int64)
 	}
-	u, times := unitID{index: index}, r.times[:r.leafLen(index)]
-	if r.timesKey == index+1 {
-		return times, nil
-	}
 	r.timesKey = 0
+	return r.times
+}
+
+// leafTimes decodes the times of a leaf, and not its values.
+func (r *Reader) leafTimes(index int) ([]int64, error) {
+	if r.timesKey == index+1 {
+		return r.times[:r.leafLen(index)], nil
+	}
+	u, times := unitID{index: index}, r.spareTimes()[:r.leafLen(index)]
 	var c cursor
 	r.open(&c, u)
-	if err := r.check(u, &c, c.column(times, 0)); err != nil {
-		return times, err
+	shared := r.takeRows(&c)
+	err := r.check(u, &c, shared || c.column(times, 0))
+	if err == nil && shared {
+		err = r.rowTimes(times)
 	}
-	r.timesKey = index + 1
-	return times, nil
+	if err == nil {
+		r.timesKey = index + 1
+	}
+	return times, err
 }
 
 // AppendPoints decodes points [i, j).
@@ -284,7 +313,7 @@ func (r *Reader) Read(t []int64, v []float64, i int) error {
 	var whole leafStream
 	var c cursor
 	if first, end := (i+LeafLen-1)/LeafLen, (i+len(v))/LeafLen; first < end {
-		r.openLeaves(&whole, first, end)
+		r.openLeaves(&whole, first, end, t != nil)
 	}
 	for at := 0; at < len(v); {
 		index, skip := (i+at)/LeafLen, (i+at)%LeafLen
@@ -294,8 +323,7 @@ func (r *Reader) Read(t []int64, v []float64, i int) error {
 			times = t[at:end]
 		}
 		if end-at == LeafLen {
-			u := r.next(&whole, &c)
-			if err := r.check(u, &c, c.points(times, v[at:end])); err != nil {
+			if err := r.readNext(&whole, &c, times, v[at:end]); err != nil {
 				return err
 			}
 		} else {
@@ -311,6 +339,19 @@ func (r *Reader) Read(t []int64, v []float64, i int) error {
 		at = end
 	}
 	return nil
+}
+
+// readNext decodes a stream's next leaf, less its times if t is nil.
+func (r *Reader) readNext(s *leafStream, c *cursor, t []int64, v []float64) error {
+	u := r.next(s, c)
+	if !r.takeRows(c) {
+		return r.check(u, c, c.points(t, v))
+	}
+	if err := r.check(u, c, c.values(v)); err != nil || t == nil {
+		return err
+	}
+	s.b = nil
+	return r.rowTimes(t)
 }
 
 func (r *Reader) cache(level int) *pageCache {

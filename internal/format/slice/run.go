@@ -30,8 +30,9 @@ func LevelsFor(n int) int {
 // unitsAt returns how many pages a level has in a run of n points. Level 0 is the leaves.
 func unitsAt(level, n int) int { return (n-1)>>NodeBits(level+1) + 1 }
 
-// These stand for the level in the seeds of a tier's units.
+// These stand for the level in the seeds of a clock's and a tier's units.
 const (
+	clockKind = 13
 	sieveKind = 14
 	gapsKind  = 15
 )
@@ -67,6 +68,7 @@ type Run struct {
 	id          uint32
 	even, text  bool
 	tier        tier
+	clock       clockPart
 }
 
 // ID returns the series.

@@ -40,6 +40,7 @@ const (
 	flagEven = 1 // the run's times are evenly spaced
 	flagTier = 2 // the run has a record of its tier
 	flagText = 4 // the run is of text
+	flagRows = 8 // the run has a record of its part of a clock
 )
 
 var le = binary.LittleEndian
@@ -71,6 +72,7 @@ type File struct {
 	size        int
 	version     int
 	runs, tiers int
+	clockParts  int
 	directory   int // the offset of the runs' IDs, which their entries follow
 }
 
@@ -95,11 +97,17 @@ func open(f *File) (*File, error) {
 	if f.version > 1 {
 		f.tiers = int(le.Uint32(label[16:]))
 	}
-	if want := f.directory + f.runs*(idSize+entrySize) + f.tiers*tierSize + vector.Overread; f.size != want {
+	if f.version == Version4 {
+		f.clockParts = max(0, f.size-vector.Overread-f.clockPartsAt()) / clockPartSize
+	}
+	if want := f.clockPartsAt() + f.clockParts*clockPartSize + vector.Overread; f.size != want {
 		return nil, fmt.Errorf("%w: %d bytes long, want %d", ErrDamaged, f.size, want)
 	}
 	return f, nil
 }
+
+// clockPartsAt returns the offset of the records that end the directory.
+func (f *File) clockPartsAt() int { return f.directory + f.runs*(idSize+entrySize) + f.tiers*tierSize }
 
 // OpenAhead starts the read that OpenFrom needs. A usual directory comes in with the footer.
 func OpenAhead(src Source, size int) {
@@ -213,7 +221,8 @@ func (f *File) entry(k int) (Run, error) {
 		r.table+(r.units()+1)*offsetSize > f.directory {
 		return Run{}, damaged("directory entry", at)
 	}
-	if b[26]&flagTier != 0 {
+	flags := b[26]
+	if flags&flagTier != 0 {
 		err = f.findTier(&r, k)
 		r.from = r.tier.leaves
 	} else if k > 0 {
@@ -223,21 +232,31 @@ func (f *File) entry(k int) (Run, error) {
 			r.from = min(before.table+(before.units()+1)*offsetSize, r.table)
 		}
 	}
+	if err == nil && flags&flagRows != 0 {
+		err = f.findClockPart(&r, k)
+	}
 	return r, err
 }
 
 func (f *File) findTier(r *Run, place int) error {
-	at := f.directory + f.runs*(idSize+entrySize)
-	k, err := f.search(at, f.tiers, tierSize, r.id, int(float64(place)*float64(f.tiers)/float64(f.runs)))
-	if err != nil {
+	b, at, err := f.record(f.directory+f.runs*(idSize+entrySize), f.tiers, tierSize, r.id, place)
+	if err != nil || b != nil && r.tier.decode(b, r) {
 		return err
 	}
-	at += k * tierSize
-	if k < f.tiers {
-		b, err := f.bytes(at, at+tierSize, 0, Summary)
-		if err != nil || r.tier.decode(b[:tierSize], r) {
-			return err
-		}
-	}
 	return damaged("record of a tier", at)
+}
+
+// record returns the one of count records that should be a series', and its offset. It is not checked, and may be nil.
+// The series' run has some place in the file.
+func (f *File) record(at, count, size int, id uint32, place int) ([]byte, int, error) {
+	k, err := f.search(at, count, size, id, int(float64(place)*float64(count)/float64(f.runs)))
+	at += k * size
+	if err != nil || k == count {
+		return nil, at, err
+	}
+	b, err := f.bytes(at, at+size, 0, Summary)
+	if err != nil {
+		return nil, at, err
+	}
+	return b[:size], at, nil
 }

@@ -20,14 +20,14 @@ type Tier struct {
 	tier     // with offsets into data
 	data     []byte
 	leafData []byte // the run's leaves
-	n        int
+	run      Run
 }
 
 // NewTier returns a tier for a run that has a pyramid, with no sieve so far.
 func (r *Run) NewTier() (*Tier, error) {
 	reader := r.reader()
 	defer readers.Put(reader)
-	t := &Tier{n: r.n}
+	t := &Tier{run: *r}
 	if err := t.addEnds(reader); err != nil {
 		return nil, err
 	}
@@ -58,13 +58,21 @@ func (t *Tier) With(sieves ...*SieveWriter) *Tier {
 		with.data = append(with.data, w.finish()...)
 		with.sieves[k].to = len(with.data)
 		if w.Lead > 0 && k+1 < len(sieves) {
-			with.data = append(append(with.data, t.data...), t.leafData[:t.LeafBytes()*min(w.Lead, t.n)/t.n]...)
+			with.data = append(append(with.data, t.data...), t.leafData[:t.copiedBytes(w.Lead)]...)
 			with.sieves[k].copied = len(with.data) - with.sieves[k].to
 		}
 	}
 	with.shift(len(with.data))
 	with.count, with.data = len(sieves), append(with.data, t.data...)
 	return with
+}
+
+// copiedBytes returns how much of the leaves is copied for so many of the first points.
+func (t *Tier) copiedBytes(lead int) int {
+	if t.run.SharesClock() {
+		return t.run.leadBytes(lead, t.LeafBytes())
+	}
+	return t.LeafBytes() * min(lead, t.run.n) / t.run.n
 }
 
 // addGaps reads all the times. It lists the longest gaps that are well beyond the run's pace.

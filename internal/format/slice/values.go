@@ -105,6 +105,7 @@ type encoder struct {
 	column, other     column
 	integers, singles []int64
 	patches           []byte
+	differences       differences
 }
 
 func (e *encoder) appendIntegers(b []byte, x []int64) []byte {
@@ -113,7 +114,11 @@ func (e *encoder) appendIntegers(b []byte, x []int64) []byte {
 }
 
 func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
-	b = e.appendIntegers(b, t)
+	return e.appendValues(e.appendIntegers(b, t), v, false)
+}
+
+// appendValues may use differences of higher order if it is told so, for up to LeafLen values.
+func (e *encoder) appendValues(b []byte, v []float64, higherOrders bool) []byte {
 	m := guessMode(v)
 	if m != 0 {
 		m = e.toIntegers(v, m)
@@ -123,6 +128,11 @@ func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
 		}
 	}
 	binary := e.fitBinary(v)
+	if d := &e.differences; higherOrders && binary == 0 && d.fit(vector.Bits(v)) && d.bytes() < e.other.bytes()*7/8 {
+		if m == 0 || d.bytes() <= e.column.bytes()+len(e.patches) {
+			return d.append(append(b, 0))
+		}
+	}
 	if m == 0 || e.other.bytes() <= e.column.bytes()+len(e.patches) {
 		return e.other.append(append(b, byte(binary)))
 	}
@@ -184,6 +194,9 @@ func (c *cursor) points(t []int64, v []float64) bool {
 func (c *cursor) values(v []float64) bool {
 	m := mode(c.b[c.at])
 	c.at, c.share = c.at+1, len(c.ahead)
+	if m == 0 && c.b[c.at] == formDifferences {
+		return c.differences(vector.Bits(v)) && c.at == c.end
+	}
 	if !c.column(vector.Bits(v), m) {
 		return false
 	}

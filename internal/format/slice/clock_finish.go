@@ -1,0 +1,120 @@
+package slice
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// settle returns the use of each of a file's runs, and the leaders that have followers, by their places. Each of those
+// is to move onto the blocks that its followers use.
+func (s *sharer) settle(runs int) (uses []use, movers map[int]*clock) {
+	uses, movers = make([]use, runs), map[int]*clock{}
+	for _, u := range s.uses {
+		uses[u.run] = u
+	}
+	for k := runs - 1; k >= 0; k-- { // followers come after their leader
+		if c := movers[k]; c != nil {
+			first, _ := slices.BinarySearch(c.starts, c.from)
+			end, _ := slices.BinarySearch(c.starts, c.to)
+			uses[k] = use{clockPart{c.from, c.to, first, end}, c, k}
+		} else if c := uses[k].clock; c != nil {
+			if c.to == 0 {
+				c.from = uses[k].from
+			}
+			c.from, c.to = min(c.from, uses[k].from), max(c.to, uses[k].to)
+			if c.leader >= 0 {
+				movers[c.leader] = c
+			}
+		}
+	}
+	return uses, movers
+}
+
+// addClocks puts the clocks after the runs, and returns the records of the runs' parts.
+func (b *Builder) addClocks() (records []byte) {
+	uses, movers := b.sharer.settle(len(b.ids) / idSize)
+	size := 0
+	var clocks []*clock
+	for _, u := range uses {
+		if c := u.clock; c != nil && !c.placed {
+			c.shift, c.placed = size-c.from, true
+			clocks, size = append(clocks, c), size+c.to-c.from
+		}
+	}
+	if len(movers) > 0 {
+		b.moveLeaders(uses, movers, size)
+	}
+	start := len(b.data)
+	b.data = buffers.Grow(b.data, size+len(uses)*(idSize+entrySize+clockPartSize)+len(b.tiers)+vector.Overread)
+	for _, c := range clocks {
+		b.data = buffers.Append(b.data, c.data[c.from:c.to])
+	}
+	for k, u := range uses {
+		if u.clock == nil {
+			continue
+		}
+		id, entry := le.Uint32(b.ids[k*idSize:]), b.entries[k*entrySize:][:entrySize-crcSize]
+		entry[len(entry)-1] |= flagRows
+		appendChecksum(entry, 0, id)
+		u.from, u.to = start+u.clock.shift+u.from, start+u.clock.shift+u.to
+		records = u.append(records, id)
+	}
+	return records
+}
+
+// moveLeaders writes the runs again, with rows in the leaves of some, and leaves room for so many bytes of clocks.
+// Only bytes move. The Builder has just made them, so they cannot fail to be read.
+func (b *Builder) moveLeaders(uses []use, movers map[int]*clock, room int) {
+	const usualRowsSize = 32
+	data := b.endFile(nil)
+	file, err := Open(data)
+	for _, c := range movers {
+		room -= c.to - c.from - usualRowsSize*len(c.firsts)
+	}
+	b.Grow(len(data) + max(room, 0) + len(uses)*clockPartSize)
+	for k := 0; k < len(uses) && err == nil; k++ {
+		var run Run
+		if run, err = file.RunAt(k); err != nil {
+			break
+		}
+		if movers[k] != nil {
+			b.move(&run, &uses[k])
+		} else {
+			err = b.copyUnits(&run, nil)
+		}
+	}
+	if err != nil {
+		panic(err)
+	}
+}
+
+// move adds a run with the rows of the clock that it leads.
+func (b *Builder) move(r *Run, u *use) {
+	c, data := u.clock, r.file.data
+	offset := func(unit int) int { return uint40(data[r.table+unit*offsetSize:]) }
+	var old rows
+	for k, first := range c.firsts {
+		leaf := cursor{b: data[offset(k):], end: offset(k+1) - offset(k) - crcSize}
+		if !leaf.rows(&old) {
+			leaf.skip(c.blockLen(k))
+		}
+		start := len(b.data)
+		if u.firstLeaf <= k && k < u.endLeaf {
+			own := rows{first: first, offset: c.starts[k] - u.from, size: c.blockSize(k)}
+			b.data = own.append(b.data)
+		} else {
+			b.data = append(b.data, c.column(k)...)
+		}
+		b.data = appendChecksum(append(b.data, leaf.b[leaf.at:leaf.end]...), start, unitID{index: k}.seed(r.id))
+		b.starts = append(b.starts, start)
+	}
+	pyramid := offset(len(c.firsts))
+	for unit := len(c.firsts); unit < r.units(); unit++ {
+		b.starts = append(b.starts, offset(unit)-pyramid+len(b.data))
+	}
+	b.data, b.run = buffers.Append(b.data, data[pyramid:r.table]), *r
+	b.addTable()
+	b.run = Run{id: r.id}
+}
