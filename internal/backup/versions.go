@@ -12,7 +12,7 @@ import (
 
 // A cluster whose upgrade is held takes from a later backup whatever it can store as it was.
 
-// checkVersion refuses a restore that would bring wide slices, stale markers or spared values too early. It changes nothing.
+// checkVersion refuses a restore that would bring wide or new slices, stale markers or spared values too early. It changes nothing.
 func (a *action) checkVersion(ctx context.Context, b *archive.Backup, req *stepRequest) error {
 	t := a.Control.Topology()
 	if t.Has(b.Version) {
@@ -27,6 +27,9 @@ func (a *action) checkVersion(ctx context.Context, b *archive.Backup, req *stepR
 		}
 		if len(p.spared) > 0 {
 			return needs(t, cluster.Version7, "values that outlast their expired points")
+		}
+		if p.image.HasNewSlices() {
+			return needs(t, cluster.Version7, "slices of a newer format")
 		}
 		return nil
 	})

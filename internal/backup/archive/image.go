@@ -44,16 +44,21 @@ func (m *Image) Encode() ([]byte, Group) {
 	return data, g
 }
 
-// needsVersion7 reports whether the image has wide slices, stale markers, spared values or records of revoked tokens.
+// needsVersion7 reports whether the image has wide or new slices, stale markers, spared values or records of revoked tokens.
 func (m *Image) needsVersion7() bool {
 	hasMarkers := slices.ContainsFunc(m.Series, func(s Series) bool { return series.IsStale(s.Name.Name) })
 	hasRevocations := len(m.Registry) > int(registry.Grants) && slices.ContainsFunc(m.Registry[registry.Grants], registry.Item.IsRevocation)
-	return m.HasWideSlices() || hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations
+	return m.HasWideSlices() || m.HasNewSlices() || hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations
 }
 
 // HasWideSlices reports whether any file's span has several windows.
 func (m *Image) HasWideSlices() bool {
 	return slices.ContainsFunc(m.Files, func(f File) bool { return f.Ref.Span != 0 })
+}
+
+// HasNewSlices reports whether any file is of a version that release 0.6.1 cannot read.
+func (m *Image) HasNewSlices() bool {
+	return slices.ContainsFunc(m.Files, func(f File) bool { return f.Ref.Format != 0 })
 }
 
 // Shape is the layout of the cluster that an image is from.

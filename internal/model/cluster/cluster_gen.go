@@ -1163,8 +1163,8 @@ func (z FileKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1187,6 +1187,7 @@ func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, z.Span)
+	o = msgp.AppendUint8(o, z.Format)
 	return
 }
 
@@ -1287,6 +1288,14 @@ func (z *FileRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Format, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Format")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1307,7 +1316,7 @@ func (z *FileRef) Msgsize() (s int) {
 	} else {
 		s += z.Object.Msgsize()
 	}
-	s += msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 

@@ -31,6 +31,7 @@ type FileRef struct {
 	Stage    Stage
 	Object   *Object // nil unless it is offloaded
 	Span     uint8   // the length of a slice's span, or zero if that is one window; it needs Version7
+	Format   uint8   // a slice's version, or zero if that is below 4; it needs Version7
 }
 
 // Windows returns the length of a file's span.

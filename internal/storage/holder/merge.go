@@ -78,7 +78,7 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 	}
 	w := s.NewWriter(Job{
 		Group: m.Group, Index: m.Job, Use: useOf(m), Copies: m.Copies, MaxPoints: m.MaxPoints, Sift: m.Sift,
-		Cores: m.Cores, FirstSeq: m.FirstSeq, Own: m.Own,
+		Cores: m.Cores, FirstSeq: m.FirstSeq, Own: m.Own, Format: m.Format,
 		Holders: func(cluster.Span) []cluster.NodeID { return m.Holders },
 	})
 	err := s.Read(ctx, m.Inputs, func(files []*slice.File) error {
@@ -161,9 +161,14 @@ func (m *merger) filesToCopyFrom() []bool {
 	}
 	marks := make([]bool, len(m.files))
 	for i, f := range m.files {
-		marks[i] = 2*alone[i] >= f.Len() && f.Version() >= slice.Version
+		marks[i] = 2*alone[i] >= f.Len() && m.keepsFormat(f.Version())
 	}
 	return marks
+}
+
+// keepsFormat reports whether runs of some version are as the new files would have them.
+func (m *merger) keepsFormat(version int) bool {
+	return version >= slice.Version && (version == slice.Version4) == (m.Format == slice.Version4)
 }
 
 func (m *merger) findRuns(series *manifest.MergeSeries) error {
@@ -180,6 +185,9 @@ func (m *merger) findRuns(series *manifest.MergeSeries) error {
 
 // keepsWhole reports whether a series' only run loses no point, and fits in a file.
 func (m *merger) keepsWhole(series *manifest.MergeSeries) bool {
+	if m.runs[0].SharesClock() && !m.Gainless { // the clock may have times that are to be purged
+		return false
+	}
 	first, _ := m.runs[0].Span()
 	return m.Clip == nil && first >= series.KeepFrom && len(m.holes[0]) == 0 && m.runs[0].Len() <= 2*m.MaxPoints
 }

@@ -36,6 +36,7 @@ type Job struct {
 	MaxPoints int  // in a file
 	Sift      bool // whether long runs get tiers, which takes several times as long
 	Cores     int  // that may build tiers at once, if more than one
+	Format    int  // as in slice.Builder
 	Own       bool // the files are stored here alone, as each holder makes its own
 }
 
@@ -95,7 +96,7 @@ func (d *draft) count(series uint32, t []int64) {
 // build returns the builder, with all points so far.
 func (d *draft) build() *slice.Builder {
 	if d.builder == nil {
-		d.builder = new(slice.Builder)
+		d.builder = &slice.Builder{Format: int(d.Ref.Format)}
 		for _, run := range d.Runs {
 			d.builder.Add(run.Series, d.t[:run.Count], d.v[:run.Count])
 			d.t, d.v = d.t[run.Count:], d.v[run.Count:]
@@ -207,6 +208,9 @@ func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft,
 		id := cluster.FileID{Group: w.job.Group, Job: w.job.Index, Seq: w.seq}
 		w.seq++
 		ref := cluster.FileRef{ID: id, Holders: w.job.Holders(to.span), Span: to.span.Stored()}
+		if w.job.Format == slice.Version4 {
+			ref.Format = slice.Version4
+		}
 		d = &draft{Built: manifest.Built{Ref: ref, Window: to.span.Anchor()}}
 		w.open[to] = d
 	}

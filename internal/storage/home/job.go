@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/space"
@@ -97,12 +98,21 @@ const clockSlack = time.Minute
 // present returns a state.Begin's Present.
 func (s *Service) present() int64 { return s.Runtime.Wall().Add(clockSlack).UnixNano() }
 
+// sliceFormat returns the format of new slices. Every job takes it from here.
+func (s *Service) sliceFormat() int {
+	if s.Control.Topology().Has(cluster.Version7) {
+		return slice.Version4
+	}
+	return 0
+}
+
 // newFiles returns a function that takes a job's columns, in series order, and one that returns its files.
 func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use space.Use,
 ) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
 	l := r.svc.currentLayout()
 	w := r.svc.Store.NewWriter(holder.Job{
 		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
+		Format:  r.svc.sliceFormat(),
 		Holders: func(span cluster.Span) []cluster.NodeID { return r.holdersFor(job, span) },
 	})
 	spans := r.state.NewSpanFinder(l.SliceNanos)

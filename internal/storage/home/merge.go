@@ -65,6 +65,7 @@ func (r *replica) buildMerges(ctx context.Context, merges []*manifest.Merge, poi
 func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, points int64) ([]manifest.Built, error) {
 	merge.Holders = r.holdersFor(merge.Job, merge.Into())
 	merge.Copies, merge.MaxPoints = r.svc.currentLayout().DurableCopies(), r.svc.Tuning.FilePoints
+	merge.Format = r.svc.sliceFormat()
 	if len(merge.Holders) < merge.Copies {
 		return nil, cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
 	}

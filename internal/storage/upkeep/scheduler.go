@@ -47,6 +47,7 @@ type Scheduler struct {
 
 	lookAt     time.Duration // when to look again for files that lack something
 	seen, aged uint64        // the log index at the last look, and at the one before
+	upgrading  bool          // the windows with outdated slices have been unsettled
 }
 
 // lane runs one task at a time.
@@ -71,6 +72,7 @@ func (s *Scheduler) Due() bool {
 	for i := range s.lanes {
 		s.collect(&s.lanes[i])
 	}
+	s.observeFormat()
 	s.observe()
 	s.observeSpans()
 	return s.spansDue() || slices.ContainsFunc(s.windows, func(w *window) bool {
@@ -246,8 +248,9 @@ func (s *Scheduler) collect(l *lane) {
 
 // UnfinishedBytes returns the size of the files that are due to be rewritten for their own sake, or merged into other spans.
 func (s *Scheduler) UnfinishedBytes() (bytes int64) {
+	upgrades := s.Layout().Has(cluster.Version7)
 	for _, f := range s.state.Files() {
-		if lacks(&f, f.Window == s.written.Load()) || f.Live && s.mayRespan(f.Ref.ID) {
+		if lacks(&f, f.Window == s.written.Load(), upgrades) || f.Live && s.mayRespan(f.Ref.ID) {
 			bytes += f.Ref.Size
 		}
 	}
