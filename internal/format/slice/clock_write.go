@@ -159,7 +159,7 @@ func (s *sharer) endRun(r *Run, place int, data []byte, starts []int, e *encoder
 		s.uses, s.lastUsed = append(s.uses, f.use), f.clock
 	}
 	// Runs that each lack some of a clock's rows must not take turns as its leader.
-	if f.costly > f.shared || f.shared > 0 && r.n > f.clock.rows+f.clock.rows/16 && f.clock.leader >= 0 {
+	if f.costly > f.shared || f.shared > 0 && r.n > f.clock.rows+f.clock.rows/32 && f.clock.leader >= 0 {
 		s.offer(s.clockOf(r, place, data, starts, e))
 	}
 	*f = follower{firsts: f.firsts[:0]}

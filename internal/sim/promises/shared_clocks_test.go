@@ -1,0 +1,209 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+const (
+	lineCount, lineStep = 2400, time.Minute
+	linesBegin          = -16 * oneDay
+)
+
+func linesShape(release cluster.Version) func(*sim.World) shape {
+	return func(w *sim.World) shape {
+		return shape{nodes: 3 + 3*w.Rand.IntN(2), groups: 1, windows: 1, window: oneWeek, filePoints: 1 << 16, release: release}
+	}
+}
+
+func lineTime(i int) int64 { return sim.Epoch.Add(linesBegin + time.Duration(i)*lineStep).UnixNano() }
+
+// postLines sends the lines [from, to) of some series, each with one jittered time. One series is calculated, and
+// one lacks some points.
+func (r *rig) postLines(from, to int) {
+	var b batch.Builder
+	times := make([]int64, to-from)
+	for i := range times {
+		times[i] = lineTime(from+i) + r.World.Rand.Int64N(int64(20*time.Millisecond))
+	}
+	for k, s := range r.ledger.series {
+		var t []int64
+		var v []float64
+		for i, at := range times {
+			value := float64(r.World.Rand.IntN(50))
+			if k == 1 {
+				value = 3 + math.Sin(float64(from+i)/500)
+			}
+			if k != 2 || !r.World.Chance(0.02) {
+				t, v, r.stored[point{key{s, at}, value}] = append(t, at), append(v, value), true
+			}
+		}
+		b.AddColumn(s.Device, s.Name, t, v, 0)
+	}
+	r.surely(func(ctx context.Context, n *node.Node) error {
+		_, err := n.Writer.Write(ctx, b.SplitBy(n.Control.WriteHomes()))
+		return err
+	})
+}
+
+func (r *rig) postAllLines() {
+	r.stored = map[point]bool{}
+	for from := 0; from < lineCount; {
+		to := min(lineCount, from+1+r.World.Rand.IntN(700))
+		r.postLines(from, to)
+		from = to
+		r.sealVia(r.Any())
+	}
+	r.awaitRest()
+}
+
+// chartLines compares a chart of some of the lines with the reference.
+func (r *rig) chartLines() error {
+	from := r.World.Rand.IntN(lineCount)
+	scope := chart.Scope{Selectors: []string{allSeries}, Start: lineTime(from - 500), End: lineTime(from + 1500), Timeout: requestLimit}
+	method := []chart.Method{chart.LTTB, chart.LTTBTime, chart.M4}[r.World.Rand.IntN(3)]
+	raw, err := r.checkChart(r.Any(), chart.Request{Scope: scope, Method: method, Points: 4 << r.World.Rand.IntN(6)})
+	if count := pointsIn(raw.lines); err == nil && count != int64(len(r.stored)) {
+		r.World.Failf("%d points are left of %d", count, len(r.stored))
+	}
+	return err
+}
+
+func (r *rig) requireLines() {
+	r.requireStored()
+	for range 5 {
+		r.Must(r.chartLines())
+	}
+}
+
+// lineBytes returns the size of the slices, and fails the run unless they have some format.
+func (r *rig) lineBytes(format uint8) (bytes int64) {
+	for _, f := range r.groupSlices() {
+		if bytes += f.Ref.Size; f.Ref.Format != format && f.LongestRun > 100 {
+			r.World.Failf("%+v should have format %d", f.Ref, format)
+		}
+	}
+	return bytes
+}
+
+func TestLinesShrinkOnceTheVersionRises(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateShape(seed, linesShape(cluster.Version6), func(r *rig) {
+			r.upgradeAllUnderHold()
+			r.postAllLines()
+			before := r.lineBytes(0)
+			r.requireLines()
+			r.every(time.Second, func() { _ = r.chartLines() })
+			r.hold(false)
+			if seed%3 != 0 { // else no restart makes a leader look at the windows again
+				r.Torment(sim.Plan{For: 20 * time.Second, LoseData: true, Moments: []string{"holder.Merge", "holder.Pull", ".slice"}})
+			}
+			r.Sleep(20 * time.Second)
+			r.stopClients()
+			r.Await(recoveryLimit, r.ready)
+			r.awaitRest()
+			if after := r.lineBytes(slice.Version4); after > before*6/10 {
+				r.World.Failf("%d bytes have become %d", before, after)
+			}
+			r.requireLines()
+		})
+	})
+}
+
+func TestAnOffloadedSliceKeepsItsFormat(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateShape(seed, linesShape(cluster.Version6), func(r *rig) {
+			r.upgradeAllUnderHold()
+			r.postAllLines()
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.awaitOffload(r.Any())
+			before := r.groupSlices()
+			r.hold(false)
+			r.requireVersion(cluster.Version7)
+			r.awaitRest()
+			if !slices.EqualFunc(r.groupSlices(), before, func(a, b state.FileInfo) bool { return a.Ref.ID == b.Ref.ID && a.Ref.Offloaded() }) {
+				r.World.Failf("the slices were %+v, and are %+v", before, r.groupSlices())
+			}
+		})
+	})
+}
+
+func TestLinesBesideLatePointsDeletesAndOffloading(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateShape(seed, linesShape(0), func(r *rig) {
+			r.postAllLines()
+			before := r.lineBytes(slice.Version4)
+			for range 4 {
+				s, from := r.someSeries(), r.World.Rand.IntN(lineCount)
+				late := linesBegin + time.Duration(from)*lineStep + time.Second
+				r.Must(r.store(r.someSeries(), late, lineStep, late+3*lineStep))
+				d := chart.Deletion{Exact: []series.Series{s}, Start: lineTime(from), End: lineTime(from + 1 + r.World.Rand.IntN(300))}
+				_, err := r.deleteVia(r.Any(), d)
+				r.Must(err)
+				maps.DeleteFunc(r.stored, func(p point, _ bool) bool { return p.key == key{s, p.t} && d.Start <= p.t && p.t < d.End })
+				r.requireLines()
+			}
+			r.awaitRest()
+			if after := r.lineBytes(slice.Version4); after > before+3*lineCount { // the times once more
+				r.World.Failf("%d bytes have become %d", before, after)
+			}
+			r.requireLines()
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.awaitOffload(r.Any())
+			r.Must(r.hasNoSlices())
+			r.restartCold(r.Machines...)
+			r.Await(recoveryLimit, r.ready)
+			r.requireLines()
+		})
+	})
+}
+
+func TestABackupOfNewSlicesWaitsForTheirVersion(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		var past storeHistory
+		var stored map[point]bool
+		made := simulateShape(seed, linesShape(0), func(r *rig) {
+			r.postAllLines()
+			past.backUp(r, false)
+			stored = r.stored
+		})
+		if made.Err != nil {
+			return made
+		}
+		return simulateShape(seed, linesShape(cluster.Version6), func(r *rig) {
+			r.upgradeAllUnderHold()
+			r.putStore(past[0].files)
+			_, err := r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress)
+			if !strings.Contains(fmt.Sprint(err), "the backup has slices of a newer format") {
+				r.World.Failf("got %v, want a refusal", err)
+			}
+			r.hold(false)
+			r.requireVersion(cluster.Version7)
+			_, err = r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress)
+			r.Must(err)
+			r.stored = stored
+			r.lineBytes(slice.Version4)
+			r.requireLines()
+		})
+	})
+}
