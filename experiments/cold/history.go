@@ -24,6 +24,10 @@ func store(t []int64, v []float64) *history {
 		length := *window * day
 		n := slice.Search(t, origin+((t[0]-origin)/length+1)*length)
 		b := slice.Builder{Format: *format}
+		if *shared >= 0 {
+			from := min(*shared, n-1)
+			b.Add(0, t[from:n], make([]float64, n-from))
+		}
 		b.Add(1, t[:n], v[:n])
 		data := b.Finish()
 		if began, size := time.Now(), len(data); !*plain {

@@ -40,6 +40,7 @@ var (
 	churn   = flag.Bool("churn", false, "the cache keeps nothing from one question to the next")
 	price   = flag.Int("price", 32, "the KiB that cost as much as one more read; 128 for an object store")
 	weeks   = flag.Int64("weeks", 14, "of history")
+	shared  = flag.Int("shared", -1, "add a field with the same times, less so many of the first; sizes include it")
 	format  = flag.Int("format", slice.Version4, "of the files; 2 is that of release 0.6.1")
 	window  = flag.Int64("window", 7, "days in a file")
 	tries   = flag.Int("tries", 9, "times that each chart is timed; the quickest counts")

@@ -23,6 +23,10 @@ var seeds = flag.Int("seeds", 6, "random cases for each pair of time and value s
 func buildRun(tb testing.TB, t []int64, v []float64) slice.Run {
 	tb.Helper()
 	var b slice.Builder
+	if t, v := slicetest.Neighbour(t); t != nil {
+		b.Format = slice.Version4
+		b.Add(0, t, v)
+	}
 	b.Add(1, t, v)
 	return openRun(tb, b.Finish())
 }

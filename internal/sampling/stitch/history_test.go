@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/format/slice/colddisk"
+	"github.com/shardline/shardline/internal/format/slice/slicetest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
@@ -215,6 +216,10 @@ func (h *history) addWindow(t *testing.T, c columns, holes manifest.Holes, newes
 
 func (h *history) addFile(t *testing.T, c columns) slice.Run {
 	var b slice.Builder
+	if t, v := slicetest.Neighbour(c.t); t != nil {
+		b.Format = slice.Version4
+		b.Add(0, t, v)
+	}
 	b.Add(1, c.t, c.v)
 	data := b.Finish()
 	if !h.eager && h.rng.IntN(8) > 0 {

@@ -216,8 +216,10 @@ func inVersion4(tb testing.TB, run *slice.Run) slice.Run {
 		tb.Fatal(err)
 	}
 	b := slice.Builder{Format: slice.Version4}
-	b.Add(run.ID(), t, v)
-	return noError(noError(slice.Open(b.Finish())).RunAt(0))
+	otherT, otherV := slicetest.Neighbour(t)
+	b.Add(0, otherT, otherV)
+	b.Add(1, t, v)
+	return noError(noError(slice.Open(b.Finish())).Run(1))
 }
 
 func checkSifted(t *testing.T, name string, w *Worker, rng *rand.Rand, times []int64, values []float64) {
