@@ -33,6 +33,8 @@ func WayFor(pieces, series, nodes int) Way {
 		return Relay
 	case series <= 4:
 		return TwoGuesses
+	case pieces > 16 && pieces <= 64: // some series will zig-zag through many; with more, second guesses use up the bytes
+		return TwoGuesses
 	}
 	return OneGuess
 }
