@@ -14,6 +14,8 @@ import (
 const (
 	// A piece sends hulls if it has at most so many buckets, and so many points, all of which it must read for that.
 	hullBuckets, hullPoints = 12, 16 << 10
+	// fewestHulled pieces must be so small. Finding a hull costs more than walking does, and one piece makes no row.
+	fewestHulled = 4
 	// A noisy bucket's hull has about usualCorners points, whatever its size. Its sum and size take bucketBytes.
 	usualCorners, bucketBytes = 14, 32
 )
@@ -35,14 +37,16 @@ func (c *Chart) likelyHullBytes(piece int) int {
 	return parts*bucketBytes + min(points, parts*usualCorners)*MarginBytes
 }
 
-// hullShare returns how many times its likely bytes a piece's hulls may take, or zero if the chart cannot afford them.
+// hullShare returns how many times its likely bytes a piece's hulls may take, or zero if the chart is to have none.
 func (c *Chart) hullShare() float64 {
 	const most = 2.5
-	likely := 0
+	likely, small := 0, 0
 	for i := range c.pieces {
-		likely += c.likelyHullBytes(i)
+		if bytes := c.likelyHullBytes(i); bytes > 0 {
+			likely, small = likely+bytes, small+1
+		}
 	}
-	if likely == 0 || likely > c.spare {
+	if small < fewestHulled || likely > c.spare {
 		return 0
 	}
 	return min(most, float64(c.spare)/float64(likely))
