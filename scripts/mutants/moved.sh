@@ -36,3 +36,4 @@ mutant index-past-memory node/server/memory.go 'indexEstimate <= heap' 'indexEst
 mutant index-overrated node/server/memory.go ' || !holdsOver(memory)' '' ./internal/node/server -run StartsIfItFits
 mutant scan-copies-on-tab query/worker/scan.go 'w.newLongTask(priced,' 'w.newLongTask(cmp.Or(ctx, priced),' ./internal/gateway -run AScanOutlasts
 mutant stuck-awaited gateway/apart.go '(q.began + q.timeout() - q.gw.rt.Now()) / 4' 'q.timeout() / 2' ./internal/gateway -run AStuckNodeLeaves
+mutant replanned-lost gateway/replan.go 'return s.ID == old.ID' 'return s.ID != old.ID' ./internal/sim/promises -run ASealOvertakesEqual
