@@ -63,6 +63,8 @@ type Backend struct {
 	Homes func() cluster.Homes
 	// LacksMarkers, if set, reports that the cluster is known to have a version without stale markers. They are then skipped.
 	LacksMarkers func() bool
+	// ListsFields is as in write.Way.
+	ListsFields func() bool
 	// Health and Ready return nil, or the reason for a 503.
 	Health, Ready func(ctx context.Context) error
 	// Silent, if set, names the nodes that this one cannot reach.
@@ -141,7 +143,10 @@ func newServer(cfg Config) *server {
 	s := &server{Config: cfg, mux: http.NewServeMux(), refusals: refusalLog{log: cfg.Log, period: cmp.Or(cfg.RefusalsEvery, 10*time.Second)}}
 	s.intake = newIntake(&s.Config)
 	s.metrics = newMetrics(s)
-	s.Line.Use(write.Way{Cluster: cfg.Writer, Homes: s.knownHomes, LacksMarkers: cfg.LacksMarkers, Turns: cfg.Turns, Count: s.count, Contain: s.contain})
+	s.Line.Use(write.Way{
+		Cluster: cfg.Writer, Homes: s.knownHomes, LacksMarkers: cfg.LacksMarkers, ListsFields: cfg.ListsFields,
+		Turns: cfg.Turns, Count: s.count, Contain: s.contain,
+	})
 
 	s.route("/health", "GET", probe, byStep, s.status(cfg.Health, "pass"))
 	s.route("/ready", "GET", probe, byStep, s.status(cfg.Ready, "ready"))

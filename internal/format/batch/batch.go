@@ -35,6 +35,9 @@ const (
 	typedVersion         = 5
 	typedNumberedVersion = 6
 
+	// This one states types too, and may list the fields of its lines: see Builder.ListFields.
+	listingVersion = 7
+
 	// Logs from before may have these, whose points are not packed.
 	plainVersion         = 1
 	plainNumberedVersion = 2
@@ -42,6 +45,9 @@ const (
 
 // sharedStart, which UTF-8 never holds, begins a device that goes on from the start of the previous one.
 const sharedStart = 0xfe
+
+// listTag stands in place of the tags of a line's other columns. A part of listingVersion counts its names from one, so it is no column's.
+const listTag = 0
 
 // A column begins with the index of its name, or if numbered with the step from the previous column's number,
 // shifted left over these flags.

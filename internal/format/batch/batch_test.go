@@ -147,6 +147,7 @@ func FuzzReader(f *testing.F) {
 	plain, _ := hex.DecodeString(plainExample)
 	f.Add(plain)
 	f.Add(example())
+	f.Add(listedExample())
 	numbered := NewNumberer(nil)
 	for r := Scan(example()); r.Next(); {
 		numbered.Add(r, uint32(len(r.T)))

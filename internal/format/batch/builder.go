@@ -33,6 +33,7 @@ type Builder struct {
 	strings        spell.Book
 	codes          []float64 // scratch
 	mixed          bool
+	listsFields    bool
 
 	filling  uint64 // see Filling
 	splitter splitter
@@ -53,7 +54,7 @@ type strip struct {
 
 // Reset empties the Builder. Parts that it returned stay valid.
 func (b *Builder) Reset() {
-	b.filling, b.mixed = 0, false
+	b.filling, b.mixed, b.listsFields = 0, false, false
 	b.strings = spell.Book{}
 	b.devices.reset()
 	b.names.reset()

@@ -18,8 +18,10 @@ type encoder struct {
 	points      int
 	first, last int64
 	names       []NameID
-	nameIndex   []uint32 // by NameID: its place in names
+	nameIndex   []uint32 // by NameID
 	strings     spell.Book
+	lists       bool // it writes listingVersion
+	listed      int  // the fieldList.number that the Part has last listed
 
 	// Those of the previous column.
 	device  []byte
@@ -30,18 +32,22 @@ type encoder struct {
 const keptBodyBytes = 1 << 20
 
 // reset starts a Part of about so many points.
-func (e *encoder) reset(names *dictionary, points int) {
+func (e *encoder) reset(names *dictionary, points int, lists bool) {
 	room := len(magic) + 1 + binary.MaxVarintLen32*(1+2*names.len()) + 2*len(names.text)
 	*e = encoder{
 		body: buffers.Grow(e.body[:0], room+9*points+points/8)[:room], headerRoom: room,
 		names: e.names[:0], nameIndex: filled(e.nameIndex, 2*names.len()), ownT: e.ownT, first: math.MaxInt64, last: math.MinInt64,
+		lists: lists,
 	}
 }
 
-// indexOf returns a name's place in the Part, to which it adds the name if need be.
+// indexOf returns a name's index in the Part, to which it adds the name if need be.
 func (e *encoder) indexOf(name NameID) uint32 {
 	if e.nameIndex[name] == none {
 		e.nameIndex[name], e.names = uint32(len(e.names)), append(e.names, name)
+		if e.lists {
+			e.nameIndex[name]++
+		}
 	}
 	return e.nameIndex[name]
 }
@@ -81,6 +87,9 @@ func (e *encoder) finish(names *dictionary) []byte {
 		if mark != "" {
 			header[len(magic)] = typedVersion
 		}
+	}
+	if e.lists {
+		header[len(magic)] = listingVersion
 	}
 	data := e.body[e.headerRoom-len(header):]
 	copy(data, header)

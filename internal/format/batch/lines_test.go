@@ -10,10 +10,11 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// A device's points make the same Part as one line, and with each in a row of its own.
+// A device's points make the same columns as one line, and with each in a row of its own.
 func TestLinesAreSplitAsColumnsAre(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 0))
-	for range 300 {
+	shorter := 0
+	for round := range 600 {
 		var lines, columns Builder
 		fields := rng.Perm(1 + rng.IntN(80))
 		for d := range 20 {
@@ -42,12 +43,68 @@ func TestLinesAreSplitAsColumnsAre(t *testing.T) {
 				}
 			}
 		}
+		if round%2 == 0 {
+			lines.ListFields()
+		}
 		got, want := lines.Split(3), columns.Split(3)
 		for i := range want {
-			if !bytes.Equal(got[i].Data, want[i].Data) || got[i].Points != want[i].Points || !slices.Equal(lines.Indexes(got[i]), columns.Indexes(want[i])) {
-				t.Fatalf("got %+v, want %+v", got[i], want[i])
+			if !slices.Equal(describe(t, got[i]), describe(t, want[i])) || !slices.Equal(lines.Indexes(got[i]), columns.Indexes(want[i])) {
+				t.Fatalf("got %q, want %q", describe(t, got[i]), describe(t, want[i]))
+			}
+			if round%2 == 1 && !bytes.Equal(got[i].Data, want[i].Data) {
+				t.Fatalf("a part for cluster version 6 is %x, want %x", got[i].Data, want[i].Data)
+			}
+			if checkSkipping(t, got[i].Data); len(got[i].Data) < len(want[i].Data) {
+				shorter++
 			}
 		}
+	}
+	if shorter < 400 {
+		t.Errorf("only %d parts gained by listing their fields", shorter)
+	}
+}
+
+func describe(t *testing.T, part Part) []string {
+	t.Helper()
+	var r Reader
+	r.Reset(part.Data)
+	all := append(r.Strings(), fmt.Sprint(part.Points, part.First, part.Last))
+	for r.Next() {
+		all = append(all, fmt.Sprintf("%q %q %v %v %v %v %v", r.Device, r.Name, r.NewDevice, r.Type, r.Ordinal, r.T, r.V))
+	}
+	if r.Err() != nil {
+		t.Fatal(r.Err())
+	}
+	return all
+}
+
+// listedExample has four lines with the same fields.
+func listedExample() []byte {
+	var b Builder
+	for d := range 4 {
+		for field := range orderedColumns {
+			if field == 0 {
+				b.BeginLine(b.Device(fmt.Appendf(nil, "k\xff%d\xff", d)), d)
+			}
+			b.Add(b.Name(fmt.Append(nil, field)), 5, float64(d*field))
+		}
+	}
+	b.ListFields()
+	return b.Split(1)[0].Data
+}
+
+func TestADamagedListMisleadsNoReader(t *testing.T) {
+	data := listedExample()
+	if skipped := checkSkipping(t, data); skipped < 3*(orderedColumns-1) {
+		t.Errorf("only %d columns were skipped", skipped)
+	}
+	for i, was := range data {
+		checkSkipping(t, data[:i+1])
+		for b := range 256 {
+			data[i] = byte(b)
+			checkSkipping(t, data)
+		}
+		data[i] = was
 	}
 }
 

@@ -48,7 +48,10 @@ type Reader struct {
 	plain   bool
 	names   []typedName
 	strings [][]byte
-	fields  []Field // scratch
+	fields  []Field  // scratch
+	listing bool     // the Part is of listingVersion
+	list    []uint32 // the indexes of the names that it has last listed
+	listed  []uint32 // those of them whose columns come next
 	err     error
 }
 
@@ -88,7 +91,7 @@ func (r *Reader) Close() {
 
 // Reset starts reading data. With nil it only lets go of the last.
 func (r *Reader) Reset(data []byte) {
-	*r = Reader{Column: Column{Device: r.Device[:0], T: r.spareT(), V: r.V[:0]}, SkipValues: r.SkipValues, names: r.names[:0], fields: r.fields}
+	*r = Reader{Column: Column{Device: r.Device[:0], T: r.spareT(), V: r.V[:0]}, SkipValues: r.SkipValues, names: r.names[:0], fields: r.fields, list: r.list[:0]}
 	if data == nil {
 		clear(r.names[:cap(r.names)])
 		r.err = ErrDamaged
@@ -100,14 +103,17 @@ func (r *Reader) Reset(data []byte) {
 	}
 	got := data[len(magic)]
 	r.Numbered, r.plain = got%2 == 0, got <= plainNumberedVersion
-	if got < plainVersion || got > typedNumberedVersion {
-		r.fail(fmt.Sprintf("version %d, want %d to %d", got, plainVersion, typedNumberedVersion))
+	if got < plainVersion || got > listingVersion {
+		r.fail(fmt.Sprintf("version %d, want %d to %d", got, plainVersion, listingVersion))
 		return
 	}
-	r.rest = data[len(magic)+1:]
+	r.rest, r.listing = data[len(magic)+1:], got == listingVersion
+	if r.listing {
+		r.names = append(r.names, typedName{})
+	}
 	for n := r.uvarint(); n > 0 && r.err == nil; n-- {
 		name := typedName{text: r.text()}
-		if got == typedVersion {
+		if got == typedVersion || r.listing {
 			if s, ok := cutStringMark(name.text); ok {
 				r.strings = append(r.strings, s)
 				continue
@@ -118,7 +124,7 @@ func (r *Reader) Reset(data []byte) {
 	}
 }
 
-// Names returns how many different series names the Part has.
+// Names returns one more than the highest NameIndex.
 func (r *Reader) Names() int { return len(r.names) }
 
 // LongestName returns the length of the longest of them.
@@ -131,12 +137,18 @@ func (r *Reader) LongestName() (bytes int) {
 
 // Next moves to the next column. It returns false at the end, and on damage, which Err then reports.
 func (r *Reader) Next() bool {
-	if len(r.rest) == 0 {
-		return false
+	if r.atList() {
+		r.openList()
 	}
-	tag, size := shortUvarint(r.rest)
-	r.rest = r.rest[size:]
-	if size == 0 {
+	var tag uint64
+	switch short, size := shortUvarint(r.rest); {
+	case len(r.listed) > 0:
+		tag, r.listed = uint64(r.listed[0])<<flagBits, r.listed[1:]
+	case len(r.rest) == 0:
+		return false
+	case size > 0:
+		tag, r.rest = short, r.rest[size:]
+	default:
 		tag = r.uvarint()
 	}
 	if len(r.T) == 0 && (tag&flagTimes == 0 || !r.Numbered && tag&flagDevice == 0) {
@@ -145,7 +157,7 @@ func (r *Reader) Next() bool {
 	switch name := tag >> flagBits; {
 	case r.Numbered:
 		r.Series, r.Type = r.Series+uint32(vector.Unzigzag(name)), series.Type(tag&flagInteger)
-	case name >= uint64(len(r.names)):
+	case name >= uint64(len(r.names)) || r.listing && name == 0:
 		return r.fail("bad column tag")
 	default:
 		r.NameIndex, r.Name, r.Type, r.NewDevice = int(name), r.names[name].text, r.names[name].as, tag&flagDevice != 0
@@ -158,7 +170,7 @@ func (r *Reader) Next() bool {
 	if r.NewTimes && !r.readTimes() {
 		return false
 	}
-	size = 0
+	size := 0
 	if len(r.T) == 1 && !r.plain {
 		size = packed.LoneSize(r.rest)
 	}
@@ -316,6 +328,6 @@ func (r *Reader) fail(what string) bool {
 	if r.err == nil {
 		r.err = fmt.Errorf("%w: %s", ErrDamaged, what)
 	}
-	r.rest = nil
+	r.rest, r.listed = nil, nil
 	return false
 }

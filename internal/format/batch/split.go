@@ -90,7 +90,7 @@ func (b *Builder) encode(parts []Part, first uint32, partCount int) {
 	s := &b.splitter
 	encoders := s.encoders[:len(parts)]
 	for i := range encoders {
-		encoders[i].reset(&b.names, b.Points()/partCount)
+		encoders[i].reset(&b.names, b.Points()/partCount, b.listsFields)
 	}
 	for d, number := range s.deviceEncoder {
 		if number-first >= uint32(len(encoders)) {

@@ -86,7 +86,7 @@ func (e *encoder) addStrings(data []byte) []byte {
 	r.Reset(data)
 	all, names := e.strings.All(), data[len(magic)+1:len(data)-len(r.rest)]
 	count, size := binary.Uvarint(names)
-	out := append(append(make([]byte, 0, len(data)+int(e.strings.Bytes())), magic...), typedVersion)
+	out := append(append(make([]byte, 0, len(data)+int(e.strings.Bytes())), magic...), max(data[len(magic)], typedVersion))
 	out = append(binary.AppendUvarint(out, count+uint64(len(all))), names[size:]...)
 	for _, s := range all {
 		out = append(append(binary.AppendUvarint(out, uint64(len(s)+1)), s...), stringMark)

@@ -53,6 +53,8 @@ type Way struct {
 	Turns *gate.Cores
 	// LacksMarkers, if set, reports that the cluster is known to have a version without stale markers.
 	LacksMarkers func() bool
+	// ListsFields, if set, reports that the cluster is known to read parts that list the fields of their lines.
+	ListsFields func() bool
 	// Count, if set, is told of each post that is stored.
 	Count func(p *Post)
 	// Contain, if set, turns a panic into an error when it is deferred.

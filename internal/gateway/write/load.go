@@ -68,6 +68,9 @@ func (ld *load) build(way *Way, homes cluster.Homes) (ended []failure, apart []*
 			b.Reset()
 		}
 	}
+	if way.ListsFields != nil && way.ListsFields() {
+		b.ListFields()
+	}
 	var bug error
 	if len(ld.posts) > 0 {
 		way.Turns.Parse(client, b.Points() >= turnPoints, func() { bug = way.safely(func() { ld.parts = b.SplitBy(homes) }) })

@@ -105,6 +105,10 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 				t := n.Control.Topology()
 				return t != nil && !t.Has(cluster.Version7)
 			},
+			ListsFields: func() bool {
+				t := n.Control.Topology()
+				return t != nil && t.Has(cluster.Version7)
+			},
 			Leaderless: func(ctx context.Context) error {
 				_, err := n.Writable(ctx)
 				return err

@@ -85,6 +85,9 @@ func (r *fleetRun) write(f *fleet.Fleet, rows bool) {
 			parser.Reset(&builder, new(batch.Report), lineproto.Options{})
 			r.time("parse", 0, func() { parser.Parse(text, true) })
 			r.points["parse"] += builder.Points()
+			if rows {
+				builder.ListFields()
+			}
 			r.time("split", builder.Points(), func() { part = builder.Split(1)[0] })
 			r.time("check", part.Points, func() {
 				l, _ := r.s.Lookups(part.Data, nil)

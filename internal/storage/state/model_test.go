@@ -139,6 +139,9 @@ func (w *world) newPart() batch.Part {
 			}
 		}
 	}
+	if w.index%2 == 0 {
+		b.ListFields()
+	}
 	return b.Split(1)[0]
 }
 

@@ -73,6 +73,7 @@ func (s *State) bindRows() bool {
 			return false
 		}
 		st.kinds = st.row.Types()
+		warmList(st.kinds)
 	}
 	return true
 }

@@ -21,9 +21,13 @@ func rowPart(from int, as series.Type, t int64) batch.Part {
 	for d := range rowDevices {
 		for field := from; field < rowFields; field++ {
 			name := series.Series{Name: fmt.Sprint(field), Device: series.NewDevice(map[string]string{"id": fmt.Sprint(d)})}
-			b.AddTyped(name, as, []int64{t}, []float64{float64(field)}, 1)
+			if field == from {
+				b.BeginLine(b.Device([]byte(name.Device)), d)
+			}
+			b.Add(b.Name([]byte(name.Name)).As(as), t, float64(field))
 		}
 	}
+	b.ListFields()
 	return b.Split(1)[0]
 }
 
