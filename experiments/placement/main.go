@@ -122,7 +122,7 @@ func moved(shares []placement.Share, before, after rule) float64 {
 
 func balanced(t *cluster.Topology, shares []placement.Share) *cluster.Topology {
 	t = t.Next()
-	t.Exceptions = placement.Balance(t, shares)
+	t.Exceptions = placement.Balance(t, shares, nil)
 	return t
 }
 

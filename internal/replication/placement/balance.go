@@ -44,11 +44,12 @@ func Spread(t *cluster.Topology, shares []Share) []int64 {
 
 // Balance returns the exceptions that even out the active nodes' disks by moving few bytes, given all shares
 // that have files. Exceptions for other shares are dropped. It changes nothing while a node is awaited.
-func Balance(t *cluster.Topology, shares []Share) []cluster.Exception {
+func Balance(t *cluster.Topology, shares []Share, rooms Rooms) []cluster.Exception {
 	if slices.ContainsFunc(t.Nodes, cluster.Node.IsAwaited) {
 		return t.Exceptions
 	}
 	b := newBalancer(t, shares)
+	b.heed(rooms)
 	if b.cells != nil {
 		b.recall()
 	}
@@ -69,9 +70,10 @@ type balancer struct {
 	*Holders
 	shares   []sized
 	held     [][]sized // by node
-	load     []float64 // bytes, by node
+	load     []float64 // bytes, by node; see heed
 	inWindow map[nodeWindow]float64
 	mean     float64
+	slack    float64 // how far past the mean a taker may be
 }
 
 type sized struct {
@@ -159,7 +161,7 @@ func (b *balancer) takers(s sized, from cluster.NodeID, order []cluster.NodeID) 
 	others := slices.DeleteFunc(b.Of(s.group, s.window), func(n cluster.NodeID) bool { return n == from })
 	neighbours := b.neighbours(s.place)
 	for _, n := range order {
-		if len(takers) == takersTried || b.load[n] >= b.mean || b.load[n]+s.bytes >= b.load[from] {
+		if len(takers) == takersTried || b.load[n] >= b.mean+b.slack || b.load[n]+s.bytes >= b.load[from] {
 			break
 		}
 		if b.fits(others, n) && !slices.Contains(neighbours, n) {

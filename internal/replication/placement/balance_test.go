@@ -25,7 +25,7 @@ func fleetShares(rng *rand.Rand, top *cluster.Topology, devices int) (shares []S
 
 func balanced(top *cluster.Topology, shares []Share) *cluster.Topology {
 	top = top.Next()
-	top.Exceptions = Balance(top, shares)
+	top.Exceptions = Balance(top, shares, nil)
 	return top
 }
 
@@ -53,10 +53,10 @@ func TestFullestDiskIsNearTheMean(t *testing.T) {
 		if fullest := slices.Max(load) * float64(size[0]) / total; fullest > tooFull || moved > 0.15*total {
 			t.Errorf("%v: the fullest disk has %.2f of the mean after moving %.0f%%", size, fullest, 100*moved/total)
 		}
-		if !reflect.DeepEqual(Balance(even, shares), even.Exceptions) {
+		if !reflect.DeepEqual(Balance(even, shares, nil), even.Exceptions) {
 			t.Errorf("%v: a balanced cluster is not at rest", size)
 		}
-		if left := Balance(even, nil); len(left) > 0 {
+		if left := Balance(even, nil, nil); len(left) > 0 {
 			t.Errorf("%v: %d exceptions outlive their files", size, len(left))
 		}
 	}

@@ -210,7 +210,7 @@ func fullestDisk(top *cluster.Topology, devices []testDevice) (fullest, excepted
 			shares = append(shares, Share{Group: cluster.GroupID(g), Window: w, Bytes: int64(sum(chunks)[Bytes] / testWindows)})
 		}
 	}
-	top.Exceptions = Balance(top, shares)
+	top.Exceptions = Balance(top, shares, nil)
 	b := newBalancer(top, shares)
 	for n, held := range b.held {
 		for _, s := range held {

@@ -187,7 +187,7 @@ func TestSmallWindowsShareHoldersUntilOneIsLarge(t *testing.T) {
 	if again := Spread(top, nil); !slices.Equal(again, top.SharedBefore) {
 		t.Error("windows share holders again once the large ones have expired")
 	}
-	for _, e := range Balance(top, shares) {
+	for _, e := range Balance(top, shares, nil) {
 		if e.Group == 1 {
 			t.Errorf("the small window %d is taken from its neighbours", e.Window)
 		}

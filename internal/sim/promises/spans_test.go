@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -214,6 +215,33 @@ func TestASpanIsOffloadedOnlyOnceItHasMerged(t *testing.T) {
 			if objects := len(r.objects()); objects != len(uploads) || objects > 40 {
 				r.World.Failf("the store has %d objects for %d slices", objects, len(uploads))
 			}
+		})
+	})
+}
+
+func TestOldSpansLeaveASmallDiskBeforeItFills(t *testing.T) {
+	t.Parallel()
+	size := shape{nodes: 12, groups: 4, windows: 1, window: oneWeek, filePoints: 1 << 16}
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
+			for _, s := range r.ledger.series {
+				r.Await(time.Minute, func() error { return r.store(s, -sixYears, oneDay/4, 0) })
+			}
+			r.awaitRest()
+			r.Sleep(3 * time.Minute)
+			room := func(m *sim.Machine) int64 { return r.nodes[m.Process].Store.Room() }
+			held := func(m *sim.Machine) int64 { return room(m) - r.nodes[m.Process].Space.Disk().Usage().Spare() }
+			small := slices.MaxFunc(r.Machines, func(a, b *sim.Machine) int { return cmp.Compare(held(a), held(b)) })
+			before := held(small)
+			small.Disk.Capacity = small.Disk.Used() + 64<<20
+			small.Disk.Capacity -= room(small) - before*9/8
+			r.Sleep(3 * time.Minute)
+			r.Await(recoveryLimit, func() error {
+				if now := held(small); now > before*7/8 {
+					return fmt.Errorf("the small disk has %d bytes, and had %d", now, before)
+				}
+				return nil
+			})
 		})
 	})
 }

@@ -90,6 +90,7 @@ func New(cfg Config) *Auditor {
 		offloaded:  map[cluster.GroupID]map[cluster.FileID]offloadedCopy{},
 	}
 	censusMethod.Handle(cfg.Net, a.census.serve)
+	roomMethod.Handle(cfg.Net, func(context.Context, *rpc.Empty) (*room, error) { return &room{cfg.Store.Room()}, nil })
 	AuditMethod.Handle(cfg.Net, func(_ context.Context, group *Group) (*rpc.Empty, error) {
 		a.schedule(group.ID, 0)
 		a.wake.Notify()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
 )
@@ -83,7 +84,7 @@ func (a *Auditor) Balance(ctx context.Context) {
 			total += float64(s.Bytes)
 		}
 		if total <= before*(1+settledGrowth) {
-			commitExceptions(ctx, cfg, t, placement.Balance(t, shares))
+			commitExceptions(ctx, cfg, t, placement.Balance(t, shares, askRooms(ctx, cfg, t)))
 		}
 		before = total
 	}
@@ -112,6 +113,29 @@ func weighAll(ctx context.Context, cfg Config, groups int) (all []placement.Shar
 		return nil
 	})
 	return slices.Concat(shares...), unsettled.Load(), err
+}
+
+// askRooms leaves out the nodes that do not answer.
+func askRooms(ctx context.Context, cfg Config, t *cluster.Topology) placement.Rooms {
+	if !t.Has(cluster.Version7) {
+		return nil
+	}
+	ctx, cancel := cfg.Runtime.WithTimeout(ctx, time.Second)
+	defer cancel()
+	replies := make([]*room, len(t.Nodes))
+	_ = sched.Each(cfg.Runtime, len(t.Nodes), weighWidth, func(i int) error {
+		if t.Nodes[i].Stores() {
+			replies[i], _ = roomMethod.Call(ctx, cfg.Net, t.Nodes[i].ID, &rpc.Empty{})
+		}
+		return nil
+	})
+	rooms := placement.Rooms{}
+	for i, reply := range replies {
+		if reply != nil {
+			rooms[t.Nodes[i].ID] = reply.Bytes
+		}
+	}
+	return rooms
 }
 
 func commitExceptions(ctx context.Context, cfg Config, t *cluster.Topology, exceptions []cluster.Exception) {

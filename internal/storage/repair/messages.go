@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Group InventoryRequest Inventory Holders Weights censusRequest censusReply workingGroup ReleaseRequest Release
+//msgp:vartuple Group InventoryRequest Inventory Holders Weights censusRequest censusReply workingGroup ReleaseRequest Release room
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -20,7 +20,11 @@ var (
 	AuditMethod     = rpc.NewMethod[Group, rpc.Empty]("repair.Audit")
 	censusMethod    = rpc.NewMethod[censusRequest, censusReply]("repair.Census")
 	ReleaseMethod   = rpc.NewMethod[ReleaseRequest, Release]("repair.Release")
+	roomMethod      = rpc.NewMethod[rpc.Empty, room]("repair.Room") // it needs Version7
 )
+
+// room is how many bytes of files a node could hold.
+type room struct{ Bytes int64 }
 
 // Group names the group that a call is about.
 type Group struct{ ID cluster.GroupID }
