@@ -551,7 +551,8 @@ func TestAChildKeepsTheObjectsThatItsParentHasDropped(t *testing.T) {
 func TestCopiesGoWhileMoreSlicesKeepBeingOffloaded(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 400} }, func(r *rig) {
+		size := shape{nodes: 3, groups: 1, windows: 400 * cluster.WidestSpan} // no two points share a span, so none waits for a merge
+		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			r.homeTuning.FloorDelay = time.Minute
 			r.restartCold(r.Machines...)
 			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))

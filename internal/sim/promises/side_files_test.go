@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -103,7 +104,9 @@ func (r *rig) restartAll(meanwhile func(*sim.Machine)) {
 func TestCoarseLevelsAreKeptOnceAndStillCopied(t *testing.T) {
 	t.Parallel()
 	sim.Replay(t, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 12} }, func(r *rig) {
+		// The coarse levels of a wide slice are too small a part of its side file.
+		size := shape{nodes: 3, groups: 1, windows: 12, release: cluster.Version6}
+		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			for _, s := range r.ledger.series {
 				for from := -gridHistory; from < 0; from += history / 12 {
 					r.Must(r.store(s, from, time.Second, from+time.Minute))

@@ -1,0 +1,12 @@
+# shellcheck shell=bash
+mutant span-holders replication/placement/anchors.go 'return cluster.SpanStep' 'return 1' ./internal/sim/promises -run WindowsMoveToTheirSpans
+mutant span-joins-move storage/home/jobholders.go 'r.state.HoldersOf(span)' 'nil' ./internal/sim/promises -run SealedWhileItsWindowMoves
+mutant span-whole-series storage/upkeep/span_rule.go 's.keepSpread(job, within); ' '' ./internal/storage/upkeep -run SeriesReachTheSpans
+mutant span-strays storage/upkeep/span_rule.go 'p.stray = true' '_ = p' ./internal/storage/upkeep -run SealedApartJoin
+mutant span-clip storage/holder/merge.go 'max(first, m.Clip.First), m.Clip.Last' 'first, m.Clip.Last' ./internal/sim/promises -run ADenseLoadLeaves
+mutant span-late-points storage/state/spans.go 'span := sf.among(series, window)' 'span := cluster.OneWindow(window)' ./internal/sim/promises -run LatePointsAreSealedAmong
+mutant span-retention storage/upkeep/span_rule.go ' || r.outlasts(span, r.keepNanos(series))' '' ./internal/sim/promises -run AShorterRetentionFreesPart
+mutant span-before-offload storage/upkeep/spans.go 'return w != nil && w.pending() &&' 'return false && w.pending() &&' ./internal/sim/promises -run ASpanIsOffloadedOnly
+mutant span-season storage/sides/almanac_run.go 'SeasonOf(f.Span().First,' 'SeasonOf(f.Window,' ./internal/sim/promises -run GridChartsOfOffloadedSpans
+mutant span-shelved storage/state/shelved.go 'rest = nil' 'return' ./internal/storage/state
+mutant span-small-disk storage/repair/balance.go 'rooms[t.Nodes[i].ID] = reply.Bytes' '_ = i' ./internal/sim/promises -run OldSpansLeaveASmallDisk
