@@ -175,7 +175,8 @@ func TestNoSliceWaitsWithOneCopy(t *testing.T) {
 func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
 	t.Parallel()
 	run := func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 8, groups: 6, windows: 600} }, func(r *rig) {
+		size := shape{nodes: 8, groups: 6, windows: 600, release: cluster.Version6} // spans would leave too few slices
+		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			for range 200 {
 				r.writeSome()
 			}

@@ -118,8 +118,10 @@ func TestAnErrorNamesWhatNothingHasRead(t *testing.T) {
 // namesUnreadDamage ruins two of four windows, and has each read take so much longer.
 func namesUnreadDamage(t *testing.T, latency time.Duration) {
 	const points, windows = 1200, 4
-	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: windows, filePoints: points} }, func(r *rig) {
-		start, window := sim.Epoch.Add(-history).UnixNano(), int64(history/windows)
+	size := shape{nodes: 6, groups: 1, windows: windows, filePoints: points}
+	result := simulateShape(1, func(*sim.World) shape { return size }, func(r *rig) {
+		window := int64(history / windows)
+		start := sim.Epoch.Add(-history).UnixNano() - window // the first slice is the last of its span
 		var builder batch.Builder
 		times, values := make([]int64, points), make([]float64, points)
 		for i := range times {

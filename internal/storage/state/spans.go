@@ -44,14 +44,8 @@ func (s *State) SlicesWithin(span cluster.Span) (live []*LiveFile) {
 	return live
 }
 
-// EachRun yields the runs of an open file, each for one series.
-func (f *LiveFile) EachRun(yield func(manifest.RunInfo) bool) {
-	for id, run := range (table{f.runs, f.file}).eachRun {
-		if !yield(manifest.RunInfo{Series: id, Count: run.Count, First: run.First, Last: run.Last}) {
-			return
-		}
-	}
-}
+// Runs returns those of an open file, in a new list.
+func (f *LiveFile) Runs() []manifest.RunInfo { return table{f.runs, f.file}.runInfos() }
 
 // Unsettle notes that some slices are about to be merged.
 func (s *State) Unsettle(files []*LiveFile) {

@@ -374,7 +374,15 @@ func (s *Scheduler) clear(w *widest, confined bool) {
 func withRuns(files []*file) []spanned {
 	all := make([]spanned, len(files))
 	for i, f := range files {
-		all[i] = spanned{f, f.EachRun}
+		all[i] = spanned{f, func(yield func(manifest.RunInfo) bool) {
+			for _, shared := range f.Runs() {
+				for series := range shared.EachSeries {
+					if !yield(manifest.RunInfo{Series: series, Count: shared.Count, First: shared.First, Last: shared.Last}) {
+						return
+					}
+				}
+			}
+		}}
 	}
 	return all
 }
