@@ -8,7 +8,6 @@ mutant link-rival-late format/slice/sieve_links.go 'm.Time-1, m.Time' 'm.Time, m
 mutant link-between-steps format/slice/sieve_links.go ' || (t-l.FirstT)%l.Step != 0' '' ./internal/sampling/stitch -run LinksChangeNoPick
 mutant link-end-forgotten sampling/sample/sieve.go 'p.gatherEdge(own, slice.Ending)' '' ./internal/sampling/stitch -run LinksChangeNoPick
 mutant link-sum-short sampling/sample/links.go 'from.Rank < page.End() && page.End() <= to.Rank' 'false' ./internal/sampling/stitch -run LinksChangeNoPick
-mutant link-any-anchor sampling/sample/batch.go 'b.links[k].Meets(anchor.T, anchor.V)' 'true' ./internal/sampling/stitch -run LinksChangeNoPick
 mutant link-vague-guess sampling/sample/batch.go 'case l.doubt > math.MaxFloat64:' 'case false:' ./internal/sampling/stitch -run 'SievesChangeNoPick|LinksChangeNoPick'
 mutant link-in-old-file format/slice/sieve_links.go 'r.file.version >= Version4' 'true' ./internal/sampling/sift -run TiersAreFrozen
 mutant detail-drops-both-sides sampling/sample/batch_points.go '!opened || sign*offset*(1-2*epsilon) <=' '!opened || false && sign*offset*(1-2*epsilon) <=' ./internal/sampling/stitch -run 'SievesChangeNoPick|LinksChangeNoPick'

@@ -91,7 +91,7 @@ func (b *batch) fill(p *Part, edges []int) int {
 			return k
 		}
 		b.states[k] = guessState{straight: b.links[k].found && b.isStraight(k)}
-		if b.isSureTie(k) {
+		if b.states[k].straight {
 			continue
 		}
 		if !b.setCandidates(k) {
@@ -141,15 +141,12 @@ func (b *batch) isStraight(k int) bool {
 	return b.pages[0].IsOnLine(link, from, to) && b.pages[1].IsOnLine(link, from, to)
 }
 
-// isSureTie reports whether bucket k is straight, and its anchor on that line whichever point of the bucket before it is.
-func (b *batch) isSureTie(k int) bool { return k > 0 && b.states[k].straight && b.states[k-1].straight }
-
 func (b *batch) pick(p *Part, picks []Point, edges []int, anchor Point) {
 	var l line
 	guessed := 0 // the guesses before this one follow from the true picks
 	for k := 0; k < len(picks); {
-		if b.states[k].straight && (b.isSureTie(k) || b.links[k].Meets(anchor.T, anchor.V)) {
-			anchor = b.first(p, k) // no point has any area
+		if b.states[k].straight {
+			anchor = b.first(p, k) // areas shrink on the way to the mean, whatever the anchor
 			picks[k], k, guessed = anchor, k+1, 0
 			continue
 		}

@@ -54,9 +54,16 @@ func stretches(r *rand.Rand, n int) []float64 {
 				level, rise = level+float64(r.IntN(3)-1), steadily
 			case 6:
 				noise = float64(1 + r.IntN(3))
+			case 7: // so steep that not all multiples of the rise are exact
+				if origin == 0 && r.IntN(4) == 0 {
+					level, rise = -(1<<53 - 1), 1<<50+1
+				}
 			}
 		}
 		level += rise
+		if level > 1<<53 {
+			level, rise = 0, 0
+		}
 		v[i] = (origin + level + math.Round(noise*r.NormFloat64())) * scale
 		if v[i] == 0 && r.IntN(usual) == 0 {
 			v[i] = math.Copysign(0, -1)
