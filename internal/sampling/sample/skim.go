@@ -70,17 +70,21 @@ func (p *Part) skimsLTTB(edges []int) bool {
 		return false
 	}
 	_, step := p.spacing(edges[0], edges[0]+1)
-	return step != 0 || suitsSkim(edges, minUnevenSkim, maxUnevenSkim) || p.isLevelAround(edges[0])
+	return step != 0 || suitsSkim(edges, minUnevenSkim, maxUnevenSkim) || p.isPlainAround(edges[0])
 }
 
-// isLevelAround reports whether the leaf of point i has one value, as most do in a state signal. A skim passes such
-// buckets without a search.
-func (p *Part) isLevelAround(i int) bool {
+// isPlainAround reports whether the leaf of point i has even times, as most do in a run with a few dropouts, or one
+// value, as most do in a state signal. A skim passes such buckets without estimating times, or without a search.
+func (p *Part) isPlainAround(i int) bool {
 	s := p.spansOf(i, i+1)[0]
 	first := s.i &^ (slice.LeafLen - 1)
-	_, v := s.points(first, s.chunkEnd(first, s.size))
+	t, v := s.points(first, s.chunkEnd(first, s.size))
+	if len(t) < 2 {
+		return true
+	}
+	_, steps := vector.Spreads(t)
 	low, high := vector.Extremes(v)
-	return low == high
+	return steps.Low == steps.High || low == high
 }
 
 // skim fills picks for as long as estimates prove them, and returns how many it did. The last edge only ends a bucket
@@ -261,7 +265,8 @@ func (s *skimmer) points(dst []Point, indexes []int32) {
 func (s *skimmer) run(picks []Point, edges []int, anchor Point) (done int) {
 	for len(edges)-done > 2 {
 		n := 0
-		if i := edges[done] + s.shift; s.isLevel(i, edges[done+2]+s.shift, anchor.V) { // every area is zero
+		i, j := edges[done]+s.shift, edges[done+2]+s.shift
+		if s.isLevel(i, j, anchor.V) || s.step != 0 && s.v.CountsSteadily(i, j) { // no area is larger than the first
 			s.picks[0], n = int32(i-s.first*slice.LeafLen), 1
 		} else if s.aim(i, anchor) {
 			s.skim.Edges = edges[done:]
