@@ -1,0 +1,14 @@
+# shellcheck shell=bash
+# Links in sieves, a batch's opened edges, and minute values.
+mutant link-of-fractions sampling/sift/links.go 'isWhole(v[last-1]) && isWhole(v[last]) && isWhole(v[last+1])' 'true' ./internal/sampling/sift -run LinksSay
+mutant link-of-any-size sampling/sift/links.go 'math.Abs(v) < slice.MaxLinkedValue &&' '' ./internal/sampling/sift -run LinksSay
+mutant link-of-both-zeros sampling/sift/links.go 'math.Float64bits(l.v[i]) == math.Float64bits(l.v[i+1])' 'l.v[i] == l.v[i+1]' ./internal/sampling/sift -run LinksSay
+mutant link-hides-block-end sampling/sift/keep.go 'i > 0 && int(i) < len(v)-1 && k.isLinked(i)' 'k.isLinked(i)' ./internal/sampling/sift -run TheTopOfEveryBucket
+mutant link-rival-late format/slice/sieve_links.go 'm.Time-1, m.Time' 'm.Time, m.Time' ./internal/sampling/sift -run LinksSay
+mutant link-between-steps format/slice/sieve_links.go ' || (t-l.FirstT)%l.Step != 0' '' ./internal/sampling/stitch -run LinksChangeNoPick
+mutant link-end-forgotten sampling/sample/sieve.go 'p.gatherEdge(own, slice.Ending)' '' ./internal/sampling/stitch -run LinksChangeNoPick
+mutant link-sum-short sampling/sample/links.go 'from.Rank < page.End() && page.End() <= to.Rank' 'false' ./internal/sampling/stitch -run LinksChangeNoPick
+mutant link-vague-guess sampling/sample/batch.go 'case l.doubt > math.MaxFloat64:' 'case false:' ./internal/sampling/stitch -run 'SievesChangeNoPick|LinksChangeNoPick'
+mutant link-in-old-file format/slice/sieve_links.go 'r.file.version >= Version4' 'true' ./internal/sampling/sift -run TiersAreFrozen
+mutant detail-drops-both-sides sampling/sample/batch_points.go '!opened || sign*offset*(1-2*epsilon) <=' '!opened || false && sign*offset*(1-2*epsilon) <=' ./internal/sampling/stitch -run 'SievesChangeNoPick|LinksChangeNoPick'
+mutant minute-beside-huge sampling/sample/minute.go '-minute < v[low] && v[high] < minute' 'low+high >= 0' ./internal/sampling/sample -run MinuteValues
