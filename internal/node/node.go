@@ -213,6 +213,7 @@ func Open(cfg Config) (*Node, error) {
 			}
 			return n.Control.Topology().Reign(g).Term
 		},
+		Prompt: func() bool { return n.opened.Load() && n.Control.IsTickShort() },
 		ReusesLog: func() bool {
 			return cfg.Topology.Has(cluster.Version7) || n.opened.Load() && n.Control.Topology().Has(cluster.Version7)
 		},

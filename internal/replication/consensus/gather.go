@@ -47,7 +47,9 @@ func (h *Host) endGathering(g *gathering) {
 	all.mu.Lock()
 	all.list = slices.DeleteFunc(all.list, func(other *gathering) bool { return other == g })
 	all.mu.Unlock()
-	h.writer.holdUntil.Store(int64(h.rt.Now() + gatherSpread))
+	if h.prompt == nil || !h.prompt() {
+		h.writer.holdUntil.Store(int64(h.rt.Now() + gatherSpread))
+	}
 	for _, r := range g.replicas {
 		r.do(func() {
 			if r.gatherUntil == g.at {

@@ -53,6 +53,8 @@ type Config struct {
 	Peers   *liveness.Table // nil gives it one of its own
 	// DiskShort, if set, says when the log should give back space as soon as it can.
 	DiskShort func() bool
+	// Prompt, if set, says that a short wait matters more than a shared sync. It must not wait.
+	Prompt func() bool
 	// ReusesLog is raftlog.Config.MayReuse.
 	ReusesLog func() bool
 	// OtherWrites, if set, says whether the node waits for its disk outside the log, with a count that rises while that goes
@@ -95,6 +97,7 @@ type Host struct {
 	metrics   *metrics
 	disk      *raftlog.Log
 	short     func() bool
+	prompt    func() bool
 	committed func(cluster.GroupID) uint64
 	unsure    func(cluster.GroupID) bool
 	reign     func(cluster.GroupID) uint64
@@ -162,7 +165,7 @@ func Open(cfg Config) (*Host, error) {
 		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure, committed: cfg.Committed, reign: cfg.Reign, otherWrites: cfg.OtherWrites,
 		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2), readTurn: sched.NewSemaphore(1),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
-		peers: cfg.Peers,
+		peers: cfg.Peers, prompt: cfg.Prompt,
 	}
 	if h.peers == nil {
 		h.peers = liveness.New(liveness.Config{Runtime: h.rt, Net: h.net, Log: h.log, Woken: h.Woken})

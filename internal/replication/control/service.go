@@ -97,7 +97,7 @@ func (s *Service) propose(ctx context.Context, req *request) (*news, error) {
 		s.wake.Notify()
 	} else {
 		var wait time.Duration
-		if req.OnTick {
+		if req.OnTick && !s.client.IsTickShort() {
 			wait = tickSpread
 		}
 		_, err = s.covers.doWithin(ctx, req.Command.Cover, wait)
