@@ -23,6 +23,7 @@ type gatherings struct {
 type gathering struct {
 	at       time.Duration
 	replicas []*replica
+	ended    sched.Signal
 }
 
 // gather has a replica's proposals appended at about a moment, which it returns.
@@ -32,7 +33,7 @@ func (h *Host) gather(r *replica, until time.Duration) time.Duration {
 	defer all.mu.Unlock()
 	i := slices.IndexFunc(all.list, func(g *gathering) bool { return (g.at - until).Abs() <= gatherSlack })
 	if i < 0 {
-		g := &gathering{at: until}
+		g := &gathering{at: until, ended: sched.NewSignal()}
 		i, all.list = len(all.list), append(all.list, g)
 		h.spawn(func() { h.endGathering(g) })
 	}
@@ -41,8 +42,20 @@ func (h *Host) gather(r *replica, until time.Duration) time.Duration {
 	return g.at
 }
 
+// EndGathering has the proposals that would wait for so long go now.
+func (h *Host) EndGathering(wait time.Duration) {
+	all, until := &h.gatherings, h.rt.Now()+wait
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, g := range all.list {
+		if (g.at - until).Abs() <= gatherSlack {
+			g.ended.Notify()
+		}
+	}
+}
+
 func (h *Host) endGathering(g *gathering) {
-	_ = sched.Sleep(h.ctx, h.rt, g.at-h.rt.Now())
+	_ = h.rt.Wait(h.ctx, g.ended, max(g.at-h.rt.Now(), 0))
 	all := &h.gatherings
 	all.mu.Lock()
 	all.list = slices.DeleteFunc(all.list, func(other *gathering) bool { return other == g })

@@ -90,6 +90,7 @@ func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 
 // Service is a node's replicas of home groups.
 type Service struct {
+	bundles bundleCount
 	Config
 	metrics   metrics
 	building  sched.Slots
