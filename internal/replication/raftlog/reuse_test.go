@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -188,5 +189,25 @@ func TestAReusedLogOutlastsLossesOfPower(t *testing.T) {
 	})
 	if reused := counts["reused"]; reused < 1000 {
 		t.Errorf("only %d batches were written over stale ones", reused)
+	}
+}
+
+func BenchmarkSync(b *testing.B) {
+	for _, reuses := range []bool{false, true} {
+		b.Run(fmt.Sprint("reuse=", reuses), func(b *testing.B) {
+			cfg := reusingConfig()
+			cfg.FS, cfg.Dir, cfg.SegmentBytes, cfg.MayReuse = vfs.Default, b.TempDir(), 4<<20, func() bool { return reuses }
+			l, _ := open(b, cfg)
+			write := func() {
+				check(b, l.Write([]Update{{Entries: []Entry{entry(1, 1, 8<<10)}}}))
+				check(b, l.Trim(l.last))
+			}
+			for l.last < 3 {
+				write()
+			}
+			for b.Loop() {
+				write()
+			}
+		})
 	}
 }
