@@ -9,3 +9,4 @@ mutant log-salted-early replication/raftlog/reuse.go ' && l.cfg.MayReuse()' '' .
 mutant log-salted-alone replication/raftlog/reuse.go ' && !l.votesAloneAfter(updates)' '' ./internal/replication/raftlog -run CanBeSalvaged
 mutant bundle-awaits-seal storage/home/bundle.go 'r.loggedSeals.Load() > 0' 'r.loggedSeals.Load() < 0' ./internal/sim/overload -run SealHoldsUpNoOther
 mutant checkpoint-with-heads replication/consensus/checkpoint.go 'g.sinceBytes-bufferedWeight*g.buffered' 'g.sinceBytes-2*g.buffered' ./internal/replication/consensus -run CheckpointsFollowSeals
+mutant checkpoint-before-heir replication/consensus/checkpoint.go 'r.leader != 0 && r.earns' 'r.earns' ./internal/sim/promises -run SlowHeirIsNotDeposed

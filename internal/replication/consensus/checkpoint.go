@@ -95,7 +95,9 @@ func (r *replica) checkpointDue(now time.Duration) bool {
 	switch {
 	case r.applied.Index <= r.store.state.Checkpoint.Position.Index:
 		return false
-	case r.store.wantCheckpoint, r.earnsCheckpoint(tuning, age):
+	case r.store.wantCheckpoint:
+		return true
+	case r.leader != 0 && r.earnsCheckpoint(tuning, age): // without one it may become an heir, whose checkpoint would wait for this
 		return true
 	case r.toSecure > r.store.state.Checkpoint.Position.Index && r.applied.Index >= r.toSecure && age > r.securePause(size):
 		return true

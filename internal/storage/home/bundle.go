@@ -127,11 +127,8 @@ func (s *Service) logTogether(ctx context.Context, parts []*delivery, entries []
 			parts[from+i].proposal = p
 		}
 	}
-	if len(parts) > 0 && parts[0].Header.TravelNanos > 0 {
-		header := &parts[0].Header
-		if wait := parts[0].replica.gatherTime(header); wait > 0 && s.bundles.add(s.Runtime.Now()+wait, time.Duration(header.TickNanos)) {
-			s.Host.EndGathering(wait)
-		}
+	if len(parts) > 0 {
+		s.countBundle(parts[0])
 	}
 	for _, d := range parts {
 		s.await(ctx, d)

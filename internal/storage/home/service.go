@@ -90,9 +90,9 @@ func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 
 // Service is a node's replicas of home groups.
 type Service struct {
-	bundles bundleCount
 	Config
 	metrics   metrics
+	bundles   bundleCount
 	building  sched.Slots
 	sealing   sched.Slots
 	deleting  sched.Slots

@@ -18,11 +18,22 @@ func (c *bundleCount) add(due, every time.Duration) (all bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if passed := due - c.due; passed > every/2 {
-		if c.expected = c.come; passed > 3*every/2 {
+		c.expected, c.come, c.due = c.come, 0, due
+		if passed > 3*every/2 {
 			c.expected = 0
 		}
-		c.due, c.come = due, 0
 	}
 	c.come++
 	return c.come >= c.expected
+}
+
+// countBundle is for any part of a bundle, once all have been offered to their groups.
+func (s *Service) countBundle(d *delivery) {
+	if d.Header.TravelNanos <= 0 {
+		return
+	}
+	wait := d.replica.gatherTime(&d.Header)
+	if wait > 0 && s.bundles.add(s.Runtime.Now()+wait, time.Duration(d.Header.TickNanos)) {
+		s.Host.EndGathering(wait)
+	}
 }
