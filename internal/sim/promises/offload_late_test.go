@@ -1,11 +1,9 @@
 package promises
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -14,7 +12,6 @@ import (
 func TestWindowsWithSteadyLateWritesAreOffloaded(t *testing.T) {
 	t.Parallel()
 	const window = 24 * time.Hour
-	var broken error
 	result := simulateShape(1, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1, window: window} }, func(r *rig) {
 		r.homeTuning = home.Tuning{}
 		r.restartCold(r.Machines...)
@@ -28,14 +25,10 @@ func TestWindowsWithSteadyLateWritesAreOffloaded(t *testing.T) {
 			r.Must(r.postTyped(series.Series{Name: "late", Device: device(firstLeftDevice)}, series.Float, times...))
 		}
 		if len(r.objects()) == 0 {
-			broken = errors.New("nothing was offloaded in an hour")
-		}
-		if r.Sleep(2 * time.Minute); len(r.objects()) == 0 {
-			r.World.Failf("nothing was offloaded after the late writes either")
+			r.World.Failf("nothing was offloaded in an hour")
 		}
 	})
 	if result.Err != nil {
 		t.Fatal(result.Err)
 	}
-	knownbug.Expect(t, "late_writes_hold_up_offloading", broken, "nothing was offloaded in an hour")
 }

@@ -61,3 +61,6 @@ func (n *Node) quietAfter(newest, regrouping bool) time.Duration {
 	}
 	return n.QuietAfter
 }
+
+// patience returns how long old slices wait for a pause in their late points, before they are merged into spans anyway.
+func (n *Node) patience() time.Duration { return n.QuietAfter + 2*n.SealAge }

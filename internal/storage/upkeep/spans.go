@@ -30,9 +30,9 @@ type widest struct {
 	clues
 
 	changedAt time.Duration // when clues.added did
-	// Slices up to calm have had no successors for a while, or have waited long enough. Those up to mark have waited since markedAt.
-	calm, mark uint64
-	markedAt   time.Duration
+	calm      uint64        // the slices up to this one have had no successors for a while, or have waited long enough
+	busySince time.Duration // when the first slice after those came
+	impatient bool          // all slices count as calm until a survey finds no work
 
 	cleared   uint64  // the slices up to this one lie where they should
 	unraced   uint64  // the clues.raced that needs no more work
@@ -87,6 +87,14 @@ func (sp *spans) beside(w *widest) (others []*widest) {
 		}
 	}
 	return others
+}
+
+// busySince returns when a span that has only just got slices was last quiet. It inherits the wait of those that they came from.
+func (sp *spans) busySince(span cluster.Span, now time.Duration) time.Duration {
+	if w := sp.find(span.First); w != nil && w.impatient {
+		return w.busySince
+	}
+	return now
 }
 
 // reopen has a span surveyed again, though it has no new points.
@@ -152,7 +160,10 @@ func keepsOf(rules []state.Rule) (least int64, hash uint64) {
 // unsettled, so that they are neither shelved nor offloaded.
 func (s *Scheduler) awaitsSurvey(window *window) bool {
 	w := s.spans.find(window.id.First)
-	return w != nil && w.pending() && w.failures < mostFailures && s.spans.rule.matters(window.id) && (w.working || window.added > w.cleared)
+	if w == nil || !w.pending() || w.failures >= mostFailures || !s.spans.rule.matters(window.id) {
+		return false
+	}
+	return w.working || window.added > w.cleared && !window.overdue
 }
 
 // clashes reports whether a task has a slice that another is rewriting.
@@ -173,11 +184,10 @@ func (s *Scheduler) clashes(t *task) bool {
 
 // updateCalm follows the time.
 func (s *Scheduler) updateCalm(w *widest) {
-	switch now := s.Runtime.Now(); {
-	case now-w.changedAt >= s.quietAfter(false, s.Layout().Gathering()):
-		w.calm, w.mark, w.markedAt = w.clues.added, w.clues.added, now
-	case now-w.markedAt >= s.quietAfter(true, false): // steady late points must not hold back the other windows for ever
-		w.calm, w.mark, w.markedAt = w.mark, w.clues.added, now
+	now := s.Runtime.Now()
+	w.impatient = w.impatient || w.calm < w.clues.added && now-w.busySince >= s.patience()
+	if w.impatient || now-w.changedAt >= s.quietAfter(false, s.Layout().Gathering()) {
+		w.calm = w.clues.added
 	}
 }
 
@@ -222,8 +232,9 @@ func (s *Scheduler) readClues() {
 		files, wasPending := s.state.SlicesWithin(w.span), w.pending()
 		found := sp.rule.cluesIn(files, sp.grounds.leastKeep)
 		if found.added > w.clues.added {
-			if w.changedAt = now; w.clues.added <= w.calm {
-				w.mark, w.markedAt = found.added, now
+			w.changedAt = now
+			if w.clues.added <= w.calm || len(w.suspects) == 0 {
+				w.busySince = now
 			}
 		}
 		w.stale, w.clues, w.waiting = false, found, nil
@@ -231,7 +242,7 @@ func (s *Scheduler) readClues() {
 			w.countFailure(files, now)
 		}
 		if len(found.suspects) == 0 {
-			w.working = false
+			w.working, w.impatient = false, false
 		}
 		if wasPending && !w.pending() || w.failures >= mostFailures {
 			s.replanWindows(w)
@@ -367,7 +378,7 @@ func (s *Scheduler) clear(w *widest, confined bool) {
 			other.reopen()
 		}
 	}
-	w.cleared, w.confined, w.failures = w.calm, confined, 0
+	w.cleared, w.confined, w.failures, w.impatient = w.calm, confined, 0, false
 	s.replanWindows(w)
 }
 

@@ -15,7 +15,9 @@ type window struct {
 	added   uint64        // the last entry that brought it points
 	addedAt time.Duration // when that was seen
 	quiet   bool
-	served  int // when it last had a task, by Scheduler.started
+	quietAt time.Duration // when it last had had no points for a while, or was first seen
+	overdue bool          // it counts as quiet, since steady late points would otherwise keep it from the store for ever
+	served  int           // when it last had a task, by Scheduler.started
 
 	stale   bool          // it must be planned again
 	planAt  time.Duration // but not before this, as its runs could not be fetched
@@ -48,7 +50,7 @@ func (s *Scheduler) observe() {
 	}
 	windows, written := make([]*window, len(ids)), int64(noWindow)
 	for i, id := range ids {
-		w, newest := &window{id: id, addedAt: now}, id == cluster.OneWindow(s.newest)
+		w, newest := &window{id: id, addedAt: now, quietAt: s.spans.busySince(id, now)}, id == cluster.OneWindow(s.newest)
 		if at, known := slices.BinarySearchFunc(s.windows, id, (*window).compare); known {
 			w = s.windows[at]
 		}
@@ -56,8 +58,13 @@ func (s *Scheduler) observe() {
 			w.stale = true
 		}
 		// Each round of a change of label adds to every window. Only one that is to leave the disks is merged in between.
-		regrouping := s.Layout().Gathering() && !s.Layout().Offloads(id.Last(), s.Runtime.Wall().UnixNano())
-		quiet := now-w.addedAt >= s.quietAfter(newest, regrouping)
+		leaves := s.Layout().Offloads(id.Last(), s.Runtime.Wall().UnixNano())
+		quiet := now-w.addedAt >= s.quietAfter(newest, s.Layout().Gathering() && !leaves)
+		if quiet {
+			w.quietAt = now
+		}
+		w.overdue = leaves && now-w.quietAt >= s.patience()+s.SealAge
+		quiet = quiet || w.overdue
 		w.stale = w.stale || w.version != versions[id] || w.quiet != quiet || look && (w.lacking || w.quiet)
 		w.version, w.quiet, windows[i] = versions[id], quiet, w
 		if newest && !quiet {
@@ -84,7 +91,7 @@ func (s *Scheduler) plan(w *window) {
 	}
 	for _, f := range files {
 		if f.Added > w.added {
-			w.added, w.addedAt, w.quiet = f.Added, s.Runtime.Now(), false
+			w.added, w.addedAt, w.quiet = f.Added, s.Runtime.Now(), w.overdue
 		}
 	}
 	newest := w.id == cluster.OneWindow(s.newest)
