@@ -112,7 +112,7 @@ func (b *Builder) reserve(bytes int) {
 }
 
 func (b *Builder) endLeaf(withNode bool) {
-	b.reserve(len(b.t) * 16)
+	b.reserve(len(b.t)*16 + vector.Overread)
 	index, start := len(b.starts), len(b.data)
 	b.starts = append(b.starts, start)
 	b.data = appendChecksum(b.appendLeaf(b.data), start, unitID{index: index}.seed(b.run.id))

@@ -77,25 +77,33 @@ func (r *Reader) badClock() error {
 	return damaged("block of a clock", r.run.clock.from+r.named.offset)
 }
 
-// wholeBlock returns a cursor for the column of the blocks b, and whether that is just the n times of r.named.
-func (r *Reader) wholeBlock(b []byte, n int) (cursor, bool) {
-	c, length := openBlock(b, r.named.size)
-	if r.named.offset == r.nextBlock && lookAhead+c.end < len(b) {
-		c.ahead = b[lookAhead : lookAhead+r.named.size]
-	}
-	r.nextBlock = r.named.offset + r.named.size
-	return c, length == n && r.named.row == 0 && r.named.isStretch()
+// clockScratch is the memory for rows that are not just one block.
+type clockScratch struct {
+	window blockWindow
+	pair   blockPair
 }
 
-// pickRows fills dst with the times of r.named, from its blocks.
-func (r *Reader) pickRows(dst []int64, blocks []byte) error {
-	if r.window == nil {
-		r.window = new(blockWindow)
+func (r *Reader) scratch() *clockScratch {
+	if r.clock == nil {
+		r.clock = new(clockScratch)
 	}
-	if !r.named.pick(dst, r.window.decode(blocks, r.named.size)) {
-		return r.badClock()
+	return r.clock
+}
+
+// isOneBlock reports whether the n times of r.named are all of the first of its blocks.
+func (r *Reader) isOneBlock(blocks []byte, n int) bool {
+	return r.named.row == 0 && int(blocks[0])+1 == n && r.named.isStretch()
+}
+
+// following returns some bytes to prefetch after the blocks of r.named, if those follow the last.
+func (r *Reader) following(blocks []byte) []byte {
+	s := &r.named
+	inTurn := s.offset <= r.nextBlock && r.nextBlock < s.offset+s.size
+	r.nextBlock = s.offset + s.size
+	if !inTurn || lookAhead+s.size >= len(blocks) {
+		return nil
 	}
-	return nil
+	return blocks[lookAhead : lookAhead+s.size]
 }
 
 // rowTimes fills dst with the times of r.named. It needs capacity as for vector.Unpack.
@@ -104,51 +112,17 @@ func (r *Reader) rowTimes(dst []int64) error {
 	if err != nil {
 		return err
 	}
-	c, whole := r.wholeBlock(b, len(dst))
-	if !whole {
-		return r.pickRows(dst, b)
+	if !r.isOneBlock(b, len(dst)) {
+		if !r.named.pick(dst, r.scratch().window.decode(b, r.named.size)) {
+			return r.badClock()
+		}
+		return nil
 	}
+	c, _ := openBlock(b, r.named.size)
+	c.ahead = r.following(b)
 	c.share = len(c.ahead)
 	if !c.column(dst, 0) || !c.endsBlock() || dst[0] != r.named.first {
 		return r.badClock()
 	}
 	return nil
-}
-
-// rowOutline gives an outline the n times of r.named.
-func (r *Reader) rowOutline(o *Outline, n int) error {
-	b, err := r.blocks()
-	if err != nil {
-		return err
-	}
-	c, whole := r.wholeBlock(b, n)
-	if !whole {
-		o.t.isWhole = true
-		return r.pickRows(o.t.whole[:n], b)
-	}
-	if !o.decodeTimes(&c, n) || !c.endsBlock() || o.Time(0) != r.named.first {
-		return r.badClock()
-	}
-	return nil
-}
-
-// rowFields sets f to the n times of r.named, and reports whether they have such a form.
-func (r *Reader) rowFields(f *Fields, n int) (ok bool, err error) {
-	b, err := r.blocks()
-	if err != nil {
-		return false, err
-	}
-	c, whole := r.wholeBlock(b, n)
-	if !whole {
-		times := r.spareTimes()[:n]
-		err = r.pickRows(times, b)
-		return err == nil && n > 1 && f.setNumbers(times), err
-	}
-	if !c.fields(f, 0, n) {
-		return false, nil // damage too is found when the leaf is decoded whole
-	}
-	if !c.endsBlock() || f.Number(0) != r.named.first {
-		return false, r.badClock()
-	}
-	return true, nil
 }

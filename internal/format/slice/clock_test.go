@@ -96,17 +96,22 @@ func randomDevices(r *rand.Rand) (fields []field) {
 	return fields
 }
 
-// checkFields compares the leaves that Reader.Fields decodes with the points.
-func checkFields(run Run, want field) error {
-	var r Reader
-	var t, v FieldRing
+func newRings() (t, v *FieldRing) {
+	t, v = new(FieldRing), new(FieldRing)
 	for k := range t {
 		t[k].Use(new([LeafLen]int32))
 		v[k].Use(new([LeafLen]int32))
 	}
+	return t, v
+}
+
+// checkFields compares the leaves that Reader.Fields decodes with the points.
+func checkFields(run Run, want field) error {
+	var r Reader
+	t, v := newRings()
 	r.Reset(&run)
 	for first, leaves := 0, unitsAt(0, run.n); first < leaves; first++ {
-		stop, err := r.Fields(first, min(first+5, leaves), &t, &v)
+		stop, err := r.Fields(first, min(first+5, leaves), t, v)
 		if err != nil {
 			return err
 		}
@@ -278,17 +283,36 @@ func TestCheapTimesAreNotShared(t *testing.T) {
 	}
 }
 
-func TestOfferedClocksAreBounded(t *testing.T) {
+func TestClocksThatNoRunFollowsTakeLittleMemory(t *testing.T) {
 	r, b := rand.New(rand.NewPCG(1, 2)), Builder{Format: Version4}
-	for id := range int64(80) {
-		f := device(r, "nanojitter", 1, 100000)[0]
-		b.Add(uint32(id), f.t, f.v)
+	for id := range uint32(2 * maxOffers) {
+		f := device(r, "nanojitter", 1, 40)[0]
+		b.Add(id, f.t, f.v)
 	}
-	held := 0
 	for _, c := range b.sharer.byFirst {
-		held += len(c.data)
+		if c.data != nil {
+			t.Fatalf("the times of run %d were copied", c.leader)
+		}
 	}
-	if held < offeredBytes/2 || held > offeredBytes*9/8 {
-		t.Errorf("it holds %d bytes of clocks that no run follows", held)
+	if n := len(b.sharer.byFirst); n < maxOffers/2 || n > maxOffers {
+		t.Errorf("%d clocks are on offer", n)
+	}
+}
+
+// BenchmarkSeal writes short runs of jittered times, which are each series' own or each device's.
+func BenchmarkSeal(b *testing.B) {
+	for _, width := range []int{1, 60} {
+		r := rand.New(rand.NewPCG(1, 2))
+		var fields []field
+		for len(fields) < 6000 {
+			fields = append(fields, device(r, "nanojitter", width, 200)...)
+		}
+		for _, format := range []int{Version, Version4} {
+			b.Run(fmt.Sprintf("%d-fields/%d", width, format), func(b *testing.B) {
+				for b.Loop() {
+					fileOf(format, fields)
+				}
+			})
+		}
 	}
 }

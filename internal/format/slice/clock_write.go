@@ -1,7 +1,6 @@
 package slice
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/vector"
@@ -16,8 +15,10 @@ const (
 	leastCostly = 64
 	// A long chart reads the first leaves of each run along with its sieve. So this share of them keeps its own times.
 	leadShare = 48
-	// offeredBytes bounds the clocks that wait for a follower, besides the last.
-	offeredBytes = 8 << 20
+	// maxClockRows keeps a clock's size within 32 bits.
+	maxClockRows = 1 << 28
+	// maxOffers bounds the clocks that wait for a follower.
+	maxOffers = 8 << 10
 	// A run whose times have no clock looks for one at so many costly leaves, and then at one in every searchEvery.
 	eagerSearches, searchEvery = 2, 32
 )
@@ -26,8 +27,9 @@ func isCostly(n, bytes int) bool { return bytes >= max(leastCostly, n/2) }
 
 // clock is times that runs may share, while their file is being built.
 type clock struct {
-	data   []byte  // the blocks
+	data   []byte  // the blocks, or nil until a run is likely to follow
 	starts []int   // their offsets, and the end of the last
+	leaves []int   // meanwhile, the offsets of the leader's leaves in the file
 	firsts []int64 // their first times
 	last   int64
 	rows   int
@@ -47,9 +49,31 @@ func (c *clock) blockSize(k int) int { return c.starts[k+1] - c.starts[k] }
 func (c *clock) blockLen(k int) int  { return int(c.data[c.starts[k]]) + 1 }
 func (c *clock) column(k int) []byte { return c.data[c.starts[k]+1 : c.starts[k+1]-crcSize] }
 
+// leaf returns a cursor for leaf k of the leader, and its length. The file has room for vector.Overread more bytes.
+func (c *clock) leaf(file []byte, k int) (cursor, int) {
+	return cursor{b: file[c.leaves[k]:cap(file)], end: len(file) - c.leaves[k]}, min(LeafLen, c.rows-k*LeafLen)
+}
+
+// fill makes a block for each of the leader's leaves, with the column that a function gives.
+func (c *clock) fill(file []byte, column func(leaf *cursor, n int) []byte) {
+	c.starts = make([]int, 1, len(c.leaves)+1)
+	for k := range c.leaves {
+		leaf, n := c.leaf(file, k)
+		times := column(&leaf, n)
+		c.data = appendBlock(slices.Grow(c.data, len(times)+1+crcSize+vector.Overread), n, times)
+		c.starts = append(c.starts, len(c.data))
+	}
+}
+
+// ownColumn returns the times of a leaf that has its own.
+func ownColumn(leaf *cursor, n int) []byte {
+	leaf.skip(n)
+	return leaf.b[:leaf.at]
+}
+
 // index finds the blocks of a clock that was copied. It leaves none if any is damaged.
 func (c *clock) index(w *blockWindow) {
-	c.starts = []int{0}
+	c.starts, c.rows = []int{0}, 0
 	for at := 0; at < len(c.data); {
 		block, n := openBlock(c.data[at:cap(c.data)], len(c.data)-at)
 		if !block.column(w[:n], 0) || !block.endsBlock() {
@@ -71,15 +95,14 @@ type use struct {
 
 // sharer finds the clocks of a file's runs.
 type sharer struct {
-	uses        []use
-	lastMade    *clock
-	lastUsed    *clock
-	byFirst     map[int64]*clock   // for runs that are not neighbours
-	offered     []*clock           // oldest first
-	offeredSize int                // of their data
-	copied      map[*File][]*clock // by source
-	follower    follower
-	matcher     *matcher
+	uses     []use
+	lastMade *clock
+	lastUsed *clock
+	byFirst  map[int64]*clock   // for runs that are not neighbours
+	offered  []*clock           // oldest first
+	copied   map[*File][]*clock // by source
+	follower follower
+	matcher  *matcher
 }
 
 // follower is what is known of the run that is being added.
@@ -89,7 +112,7 @@ type follower struct {
 	costly, shared, misses int     // its leaves with costly times of their own, those with rows, and searches in vain
 }
 
-// appendTimes appends the times of a run's next leaf, as rows of a clock if that pays.
+// appendTimes appends the times of a run's next leaf to its file, as rows of a clock if that pays.
 func (s *sharer) appendTimes(b []byte, e *encoder, t []int64) []byte {
 	f := &s.follower
 	leaf := len(f.firsts)
@@ -97,7 +120,7 @@ func (s *sharer) appendTimes(b []byte, e *encoder, t []int64) []byte {
 	if _, even := evenStep(t); even {
 		return e.appendIntegers(b, t)
 	}
-	if m := s.match(t); m != nil {
+	if m := s.match(b, t); m != nil {
 		if m.block < f.clock.lead {
 			return e.appendIntegers(b, t)
 		}
@@ -116,7 +139,7 @@ func (s *sharer) appendTimes(b []byte, e *encoder, t []int64) []byte {
 }
 
 // match finds the times in the run's clock, or in any if it has none yet. It returns nil if they are not there.
-func (s *sharer) match(t []int64) *matcher {
+func (s *sharer) match(file []byte, t []int64) *matcher {
 	if s.lastMade == nil && s.lastUsed == nil {
 		return nil
 	}
@@ -125,7 +148,7 @@ func (s *sharer) match(t []int64) *matcher {
 	}
 	f, m := &s.follower, s.matcher
 	if f.clock != nil {
-		if m.covers(f.clock, t) && m.match(f.clock, t) {
+		if m.overlaps(f.clock, t) && m.match(f.clock, t) {
 			return m
 		}
 		return nil
@@ -135,10 +158,13 @@ func (s *sharer) match(t []int64) *matcher {
 	}
 	missed := false
 	for _, c := range [...]*clock{s.byFirst[f.firsts[0]], s.lastMade, s.lastUsed} {
-		if c == nil || !m.covers(c, t) {
+		if c == nil || !m.overlaps(c, t) {
 			continue
 		}
-		if m.match(c, t) {
+		if c.data == nil && m.meets(c, file, t) {
+			c.fill(file, ownColumn)
+		}
+		if c.data != nil && m.match(c, t) {
 			f.clock = c
 			return m
 		}
@@ -151,58 +177,37 @@ func (s *sharer) match(t []int64) *matcher {
 }
 
 // endRun notes the clock of the run at some place in the file, and offers its times if later runs may prefer them.
-// Its leaves begin at some offsets in data.
-func (s *sharer) endRun(r *Run, place int, data []byte, starts []int, e *encoder) {
+// Its leaves begin at some offsets.
+func (s *sharer) endRun(r *Run, place int, file []byte, starts []int, e *encoder) {
 	f := &s.follower
 	if f.shared > 0 {
 		f.run, f.clock.followed = place, true
 		s.uses, s.lastUsed = append(s.uses, f.use), f.clock
 	}
 	// Runs that each lack some of a clock's rows must not take turns as its leader.
-	if f.costly > f.shared || f.shared > 0 && r.n > f.clock.rows+f.clock.rows/32 && f.clock.leader >= 0 {
-		s.offer(s.clockOf(r, place, data, starts, e))
+	outgrew := f.shared > 0 && r.n > f.clock.rows+f.clock.rows/32 && f.clock.leader >= 0
+	if (f.costly > f.shared || outgrew) && r.n <= maxClockRows {
+		c := &clock{firsts: slices.Clone(f.firsts), leaves: slices.Clone(starts), last: r.last, rows: r.n, leader: place}
+		c.lead = len(c.firsts) / leadShare
+		if f.shared > 0 {
+			c.fill(file, func(leaf *cursor, n int) []byte { return s.matcher.recode(leaf, n, &f.use, e) })
+		}
+		s.offer(c)
 	}
 	*f = follower{firsts: f.firsts[:0]}
 }
 
-// clockOf makes a clock with a block for each leaf of the run that has just been added.
-func (s *sharer) clockOf(r *Run, place int, data []byte, starts []int, e *encoder) *clock {
-	f := &s.follower
-	leaves := len(f.firsts)
-	c := &clock{firsts: slices.Clone(f.firsts), starts: make([]int, 1, leaves+1), last: r.last, rows: r.n, leader: place}
-	c.lead = leaves / leadShare
-	c.data = make([]byte, 0, len(data)-starts[0]+vector.Overread)
-	for k, start := range starts[:leaves] {
-		n := min(LeafLen, r.n-k*LeafLen)
-		leaf := cursor{b: data[start:cap(data)], end: len(data) - start}
-		var column []byte
-		if m := s.matcher; f.shared > 0 && leaf.rows(&m.rows) {
-			column = e.appendIntegers(nil, m.resolve(f.clock, f.from, n))
-		} else {
-			leaf.skip(n)
-			column = leaf.b[:leaf.at]
-		}
-		c.data = appendBlock(c.data, n, column)
-		c.starts = append(c.starts, len(c.data))
-	}
-	c.data = slices.Grow(c.data, vector.Overread)
-	return c
-}
-
-// offer lets later runs follow a clock, and forgets the oldest that none has.
+// offer lets later runs follow a clock, and forgets the oldest if none has.
 func (s *sharer) offer(c *clock) {
-	if len(c.data) > math.MaxUint32 {
-		return
-	}
-	for len(s.offered) > 0 && s.offeredSize > offeredBytes {
+	if len(s.offered) == maxOffers {
 		old := s.offered[0]
-		s.offered[0], s.offered, s.offeredSize = nil, s.offered[1:], s.offeredSize-len(old.data)
+		s.offered[0], s.offered = nil, s.offered[1:]
 		if !old.followed && s.byFirst[old.firsts[0]] == old {
 			delete(s.byFirst, old.firsts[0])
 		}
 	}
 	s.noteFirst(c.firsts[0], c)
-	s.offered, s.offeredSize, s.lastMade = append(s.offered, c), s.offeredSize+len(c.data), c
+	s.offered, s.lastMade = append(s.offered, c), c
 }
 
 // noteFirst has runs that begin at some time try a clock, unless they have a longer one.
@@ -210,7 +215,7 @@ func (s *sharer) noteFirst(first int64, c *clock) {
 	if s.byFirst == nil {
 		s.byFirst = map[int64]*clock{}
 	}
-	if rival := s.byFirst[first]; rival == nil || len(rival.data) < len(c.data) {
+	if rival := s.byFirst[first]; rival == nil || rival.rows < c.rows {
 		s.byFirst[first] = c
 	}
 }
@@ -220,7 +225,7 @@ func (s *sharer) copyClock(r *Run, place int) error {
 	part, known := r.clock, s.copied[r.file]
 	k, _ := slices.BinarySearchFunc(known, part.from+1, func(c *clock, offset int) int { return c.source - offset })
 	if k == 0 || known[k-1].source+len(known[k-1].data) < part.to {
-		c := &clock{data: make([]byte, 0, part.size()+vector.Overread), source: part.from, leader: -1}
+		c := &clock{data: make([]byte, 0, part.size()+vector.Overread), source: part.from, rows: r.n, leader: -1}
 		if err := r.file.each(part.from, part.to, 0, Points, func(b []byte) { c.data = append(c.data, b...) }); err != nil {
 			return err
 		}
@@ -236,73 +241,4 @@ func (s *sharer) copyClock(r *Run, place int) error {
 	part.from, part.to = part.from-c.source, part.to-c.source
 	s.uses, s.lastUsed = append(s.uses, use{part, c, place}), c
 	return nil
-}
-
-// matcher compares a leaf's times with a clock's.
-type matcher struct {
-	rows   rows // with an offset into the clock
-	block  int  // the first that they need
-	window blockWindow
-	times  [LeafLen]int64
-}
-
-// covers reports whether some times overlap a costly block of a clock, and sets m.block to the first.
-func (m *matcher) covers(c *clock, t []int64) bool {
-	if c.starts == nil {
-		c.index(&m.window)
-	}
-	if len(c.firsts) == 0 || t[0] > c.last || t[len(t)-1] < c.firsts[0] {
-		return false
-	}
-	block, found := slices.BinarySearch(c.firsts, t[0])
-	if !found && block > 0 {
-		block--
-	}
-	m.block = block
-	return isCostly(len(t), m.likelySize(c, len(t)))
-}
-
-// likelySize returns about the bytes of a column of n times like those of m.block.
-func (m *matcher) likelySize(c *clock, n int) int {
-	return len(c.column(m.block)) * n / c.blockLen(m.block)
-}
-
-// match sets m.rows to some times that the clock covers, and reports whether that takes under half their bytes.
-func (m *matcher) match(c *clock, t []int64) bool {
-	end := m.block + 1
-	for end < len(c.firsts) && c.firsts[end] <= t[len(t)-1] {
-		if end++; end-m.block > maxBlocks {
-			return false
-		}
-	}
-	s := &m.rows
-	s.first, s.offset, s.size = t[0], c.starts[m.block], c.starts[end]-c.starts[m.block]
-	s.skips, s.extras = s.skips[:0], s.extras[:0]
-	times := m.window.decode(c.data[s.offset:cap(c.data)], s.size)
-	s.row = min(Search(times, t[0]), LeafLen-1)
-	row := s.row
-	for i, at := range t {
-		if row < len(times) && times[row] == at {
-			row++
-			continue
-		}
-		for ; row < len(times) && times[row] < at && len(s.skips) <= maxSkips; row++ {
-			s.skips = append(s.skips, byte(i))
-		}
-		if row < len(times) && times[row] == at {
-			row++
-		} else {
-			s.extras = le.AppendUint64(append(s.extras, byte(i)), uint64(at))
-		}
-		if len(s.skips) > maxSkips || len(s.extras) > maxExtras*extraSize {
-			return false
-		}
-	}
-	return 2*(len(s.skips)+len(s.extras)) < m.likelySize(c, len(t))
-}
-
-// resolve returns the n times of m.rows, whose offset is from some place in a clock.
-func (m *matcher) resolve(c *clock, from, n int) []int64 {
-	m.rows.pick(m.times[:n], m.window.decode(c.data[from+m.rows.offset:cap(c.data)], m.rows.size))
-	return m.times[:n]
 }

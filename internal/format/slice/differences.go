@@ -33,8 +33,9 @@ type differences struct {
 
 func widthOf(x int64) int { return bits.Len64(vector.Zigzag(x)) }
 
-// bestOrder returns the order whose differences are narrowest in a usual stretch of x, and their width. It returns
-// an order below 2 if there is nothing to gain.
+// bestOrder returns the order whose differences are narrowest in a usual stretch of x, and their width. If those of
+// the order below fit 32 bits it returns that, as a stepwise column takes the last difference at no cost. Zero means
+// that there is nothing to gain.
 func bestOrder(x []int64) (order, width int) {
 	if len(x) < 4*trialLen {
 		return 0, 0
@@ -43,7 +44,7 @@ func bestOrder(x []int64) (order, width int) {
 	for k := range stretches {
 		copy(stretches[k][:], x[(len(x)-trialLen)*k/2:])
 	}
-	width = 64 + leastOrderGain
+	width, below := 64+leastOrderGain, 0
 	for ; order < maxOrder; order++ {
 		var widths [3]int
 		for k := range stretches {
@@ -57,7 +58,13 @@ func bestOrder(x []int64) (order, width int) {
 		if usual > width-leastOrderGain {
 			break
 		}
-		width = usual
+		width, below = usual, width
+	}
+	switch {
+	case order < 2:
+		return 0, 0
+	case below+listedBits <= 32:
+		return order - 1, below
 	}
 	return order, width
 }
@@ -65,7 +72,7 @@ func bestOrder(x []int64) (order, width int) {
 // fit reports whether differences of higher order look likely to suit up to LeafLen numbers.
 func (d *differences) fit(x []int64) bool {
 	order, width := bestOrder(x)
-	if order < 2 {
+	if order == 0 {
 		return false
 	}
 	d.x = append(d.x[:0], x...)

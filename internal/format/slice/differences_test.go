@@ -2,6 +2,7 @@ package slice
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -85,5 +86,25 @@ func TestMeasuredSignalsKeepTheirForm(t *testing.T) {
 	fields := []field{ramp, single, {times, noise}}
 	if old, data := fileOf(Version, fields), fileOf(Version4, fields); !bytes.Equal(old[:len(old)-footerSize], data[:len(data)-footerSize]) {
 		t.Errorf("more than the footer differs, in %d bytes against %d", len(data), len(old))
+	}
+}
+
+func BenchmarkCalculated(b *testing.B) {
+	f := calculated(1<<16, func(x float64) float64 { return 20 + 7*math.Sin(x/13751) })
+	for _, format := range []int{Version, Version4} {
+		b.Run(fmt.Sprint("write/", format), func(b *testing.B) {
+			for b.Loop() {
+				fileOf(format, []field{f})
+			}
+		})
+		b.Run(fmt.Sprint("read/", format), func(b *testing.B) {
+			run := openRun(b, fileOf(format, []field{f}), 0)
+			t, v := make([]int64, 0, 4096), make([]float64, 0, 4096)
+			for b.Loop() {
+				for i := 0; i < run.Len(); i += cap(t) {
+					_, _, _ = run.AppendPoints(t, v, i, i+cap(t))
+				}
+			}
+		})
 	}
 }

@@ -254,8 +254,13 @@ func (c *cursor) fields(f *Fields, m mode, n int) bool {
 		}
 		f.base, f.step, f.unit = 0, 0, 1
 	}
+	f.pad(n)
+	return true
+}
+
+// pad repeats the last of n fields, to the length of a whole leaf.
+func (f *Fields) pad(n int) {
 	for i := n; i < LeafLen; i++ {
 		f.buffer[i] = f.buffer[n-1]
 	}
-	return true
 }

@@ -35,7 +35,7 @@ type Reader struct {
 	timesKey   int             // one more than their leaf
 	named      rows            // of the leaf last opened that has any
 	nextBlock  int             // the offset after the rows last decoded
-	window     *blockWindow
+	clock      *clockScratch
 	guide      guideCache
 	sieve      *sieveCache
 	block      *textBlock
@@ -57,6 +57,9 @@ func (r *Reader) Reset(run *Run) {
 	r.blockKey = 0
 	r.leafKeys, r.lastRanked, r.streamed, r.later = [leafSlots]int{}, -1, -2, nil
 	r.guide.keys, r.timesKey = [guideSlots]uint{}, 0
+	if r.clock != nil {
+		r.clock.pair.key = 0
+	}
 	if r.sieve != nil {
 		r.sieve.keys, r.sieve.last = [sieveSlots]int{}, nil
 	}

@@ -1,8 +1,6 @@
 package slice
 
 import (
-	"math"
-
 	"github.com/shardline/shardline/internal/base/vector"
 )
 
@@ -54,18 +52,19 @@ func (c *cursor) rows(s *rows) bool {
 	at := c.at + head.size()
 	first, offset, size := head.line()
 	s.first, s.offset, s.size, s.row = first, int(offset), int(size), int(c.b[at])
+	s.skips = s.skips[:0]
+	s.extras = s.extras[:0]
 	at++
-	var skips, extras int
 	if head[2]>>4 != 0 {
-		skips, extras = int(c.b[at]), int(c.b[at+1])*extraSize
-		at += 2
+		skips, extras := at+2, at+2+int(c.b[at])
+		if at = extras + int(c.b[at+1])*extraSize; at <= c.end {
+			s.skips, s.extras = append(s.skips, c.b[skips:extras]...), append(s.extras, c.b[extras:at]...)
+		}
 	}
-	if at+skips+extras > c.end {
+	if at > c.end {
 		return false
 	}
-	s.skips = append(s.skips[:0], c.b[at:at+skips]...)
-	s.extras = append(s.extras[:0], c.b[at+skips:at+skips+extras]...)
-	c.at = at + skips + extras
+	c.at = at
 	return true
 }
 
@@ -124,38 +123,4 @@ func (w *blockWindow) decode(b []byte, size int) []int64 {
 		times, b, size = w[:have+n], b[c.at+crcSize:], size-c.at-crcSize
 	}
 	return times
-}
-
-// setNumbers gives a column that has its memory two or more rising numbers, if they lie near enough to a line.
-// It overwrites them.
-func (f *Fields) setNumbers(x []int64) bool {
-	f.base, f.mode, f.fields = x[0], 0, f.buffer
-	span := uint64(x[len(x)-1] - x[0])
-	if span > math.MaxInt64 {
-		return false
-	}
-	f.unit, f.step = 1, int64(span)/int64(len(x)-1)
-	if f.narrow(x, f.base, f.step) {
-		return true
-	}
-	f.unit = commonUnit(x)
-	m := vector.Multiples{Divisor: vector.NewDivisor(uint64(f.unit)), First: f.base, Slope: f.step / f.unit}
-	m.Quotients(x, x)
-	f.step = m.Slope * f.unit
-	return f.narrow(x, 0, m.Slope)
-}
-
-// narrow sets the fields to the offsets of x from a line, and reports whether they fit.
-func (f *Fields) narrow(x []int64, line, step int64) bool {
-	var all int64
-	fields := f.buffer[:len(x)]
-	for i, y := range x {
-		fields[i] = int32(y - line)
-		all |= y - line - math.MinInt32
-		line += step
-	}
-	for i := len(x); i < LeafLen; i++ {
-		f.buffer[i] = fields[len(x)-1]
-	}
-	return all>>32 == 0
 }

@@ -243,6 +243,9 @@ func readAll(data []byte) (digest string, failed error) {
 			continue
 		}
 		r.Reset(&run)
+		if f.version == Version4 {
+			failed = errors.Join(failed, readInTurn(&r, hash))
+		}
 		for k := range unitsAt(0, run.n) {
 			t, v, err := r.Leaf(k)
 			failed = errors.Join(failed, err)
@@ -313,6 +316,7 @@ func TestAWholeUnitInTheWrongPlaceIsDamage(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add(sampleInFormat1)
 	f.Add(sampleFile(600))
+	f.Add(pinnedInFormat4)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		defer vector.Limit(vector.AVX512)
 		fast, fastErr := readAll(slices.Clip(data))
