@@ -70,7 +70,7 @@ func (f *Fleet) Torment(plan Plan) {
 	}
 	plan.Moments = slices.Concat(plan.Moments, f.Moments)
 	gap := w.Between(300*time.Millisecond, 4*time.Second)
-	for end := w.now + plan.For; w.now < end || w.now < end+plan.For && f.Prolong != nil && f.Prolong(); w.main.Sleep(w.Between(0, gap)) {
+	for end := w.now + plan.For; w.now < end || w.now < end+2*plan.For && f.Prolong != nil && f.Prolong(); w.main.Sleep(w.Between(0, gap)) {
 		if m := f.Any(); len(m.backups) < 3 || w.Chance(0.3) {
 			m.Backup()
 		}

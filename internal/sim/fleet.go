@@ -23,7 +23,7 @@ type Fleet struct {
 	Counts map[string]int
 	// Moments are added to those of each Plan.
 	Moments []string
-	// Prolong, unless it is nil, has a Torment go on while it holds, for up to twice its time.
+	// Prolong, unless it is nil, has a Torment go on while it holds, for up to three times its time.
 	Prolong func() bool
 
 	program      Program

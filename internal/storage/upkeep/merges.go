@@ -36,7 +36,7 @@ func (p policy) planMerge(layers []*layer, byClock bool) *task {
 	case !byClock:
 		return p.mergeWithin(layers, stackOf, openGain)
 	}
-	for _, of := range p.clock.periods(layers) {
+	for _, of := range p.clock.periods(filesOf(layers)) {
 		order, gain := stackOf, float64(openGain)
 		if of.passed {
 			order, gain = byLastPoint, passedGain

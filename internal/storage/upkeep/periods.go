@@ -1,7 +1,6 @@
 package upkeep
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -36,26 +35,27 @@ func clockOf(group cluster.GroupID, sliceNanos int64) clock {
 	return c
 }
 
-// period is the layers whose latest points lie in one period, in the order of those.
+// period is the files whose latest points lie in one period.
 type period struct {
 	layers []*layer
-	passed bool // a layer of a later period has come since the last of them
+	passed bool // a file of a later period has come since the last of them
 }
 
-// periods returns those that have any of some layers, longest first, and then oldest first.
-func (c clock) periods(layers []*layer) (periods []period) {
-	layers = slices.SortedStableFunc(slices.Values(layers), func(a, b *layer) int { return cmp.Compare(a.last, b.last) })
+// periods returns those that have any of some files, longest first, and then oldest first. It goes by files and not by
+// layers, since a seal's points from the future have a file of their own.
+func (c clock) periods(files []*file) (periods []period) {
 	for _, length := range c.lengths {
-		byNumber := map[int64][]*layer{}
-		for _, l := range layers {
-			number := cluster.WindowOf(l.last+c.phase, length)
-			byNumber[number] = append(byNumber[number], l)
+		byNumber := map[int64][]*file{}
+		for _, f := range files {
+			number := cluster.WindowOf(f.Last+c.phase, length)
+			byNumber[number] = append(byNumber[number], f)
 		}
 		var later uint64 // the newest layer of the periods after this one
 		from := len(periods)
 		for _, number := range slices.Backward(slices.Sorted(maps.Keys(byNumber))) {
-			newest := newestOf(byNumber[number])
-			periods = append(periods, period{byNumber[number], later > newest})
+			layers := layersOf(byNumber[number])
+			newest := newestOf(layers)
+			periods = append(periods, period{layers, later > newest})
 			later = max(later, newest)
 		}
 		slices.Reverse(periods[from:])

@@ -261,6 +261,24 @@ func TestLatePointsRewriteNoPeriodThatHasPassed(t *testing.T) {
 	}
 }
 
+// A seal keeps points from the future in a file of their own. Their time comes before that seal's period has passed.
+func TestForecastsKeepNoSealFromItsPeriod(t *testing.T) {
+	w := newWeek(t, rand.New(rand.NewPCG(1, 0)), 3, 1<<20)
+	for now := int64(0); now < weekLength/8; now += 300 * second {
+		job := w.apply(&state.Begin{})
+		files := w.build(job, []manifest.RunInfo{
+			{Series: 0, Count: 100, First: now, Last: now + 299*second},
+			{Series: 1, Count: 2, First: now + 400*second, Last: weekLength/2 + now%(7*300*second)*100},
+		}, []uint32{1})
+		w.stored += 102
+		w.apply(&state.Bulk{Job: job, Checked: job, Files: files, Receipt: state.Receipt{ID: state.WriteID{Low: job}}})
+		w.rest()
+		if runs := w.bySeries()[0]; !slices.IsSortedFunc(runs, func(a, b manifest.RunInfo) int { return cmp.Compare(a.Last, b.Last) }) {
+			t.Fatalf("the runs of a live series interleave: %v", runs)
+		}
+	}
+}
+
 // Loads come in any order, as parts whose files end anywhere.
 func TestAnyLoadComesToRestWithFewRuns(t *testing.T) {
 	for seed := range uint64(30) {
