@@ -17,7 +17,7 @@ mutant shelved-adopt storage/state/adopt.go 's.suspect(r, info.First, info.Last,
 mutant shelved-type storage/state/types.go 'return f.live() &&' 'return false &&' ./internal/storage/state -run Shelved
 mutant shelved-split storage/state/split.go 'len(s.entombed) > 0' 'false' ./internal/storage/state -run Shelved
 mutant manifest-mended storage/home/shelve.go 'now >= s.mendAt' 'false' ./internal/storage/home -run LostManifest
-mutant manifest-checksum storage/holder/save.go 'xxhash.Sum64(data.Bytes()) == ref.Checksum' 'true' ./internal/storage/home -run LostManifest
+mutant manifest-checksum storage/holder/download.go 'xxhash.Sum64(data.Bytes()) == ref.Checksum' 'true' ./internal/storage/home -run LostManifest
 mutant far-waits-for-merges storage/home/far.go '> r.indexLimit() {' '> r.indexLimit()<<20 {' ./internal/storage/home -run KnownWindowsWait
 mutant far-windows storage/home/far.go 'all <= most' 'all <= most || true' ./internal/storage/home -run MoreWindows
 mutant heir-takes-copy replication/consensus/override.go 'heir.Found != nil &&' 'false &&' ./internal/sim/promises -run OnAnOldDiskFinds

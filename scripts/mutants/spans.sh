@@ -11,3 +11,4 @@ mutant span-season storage/sides/almanac_run.go 'SeasonOf(f.Span().First,' 'Seas
 mutant span-shelved storage/state/shelved.go 'rest = nil' 'return' ./internal/storage/state
 mutant span-small-disk storage/repair/balance.go 'rooms[t.Nodes[i].ID] = reply.Bytes' '_ = i' ./internal/sim/promises -run OldSpansLeaveASmallDisk
 mutant span-overdue storage/upkeep/window.go 'w.overdue = leaves &&' 'w.overdue = false &&' ./internal/sim/promises -run SteadyLateWritesAreOffloaded
+mutant manifest-hedge storage/holder/download.go 'patience = hedgeAfter' '_ = hedgeAfter' ./internal/sim/promises -run ASealCostsTheGridNoRound

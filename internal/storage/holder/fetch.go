@@ -218,7 +218,9 @@ func (s *Store) copyChunks(ctx context.Context, w io.Writer, node cluster.NodeID
 		chunk, err := s.cfg.Net.Call(callCtx, node, chunkMethod, request)
 		cancel()
 		if err != nil {
-			s.cfg.Scatter.Peers.Failed(node)
+			if !errors.Is(context.Cause(ctx), errOvertaken) {
+				s.cfg.Scatter.Peers.Failed(node)
+			}
 			return fmt.Errorf("from %s: %w", s.cfg.Scatter.Peers.Name(node), err)
 		}
 		if _, err := w.Write(chunk); err != nil {

@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -76,23 +75,6 @@ func (s *Store) spread(ctx context.Context, ref cluster.FileRef, from []cluster.
 		return errors.Join(fmt.Errorf("slice %v has %d durable copies, want %d", ref.ID, durable, copies), failures, waitErr)
 	}
 	return nil
-}
-
-// Download returns all of a file, from the first holder that has a sound copy. It stores nothing.
-func (s *Store) Download(ctx context.Context, ref *cluster.FileRef) ([]byte, error) {
-	err := errNoCopy(ref.ID)
-	for _, node := range s.cfg.Scatter.Peers.Rank(ref.Holders) {
-		data := bytes.NewBuffer(make([]byte, 0, ref.Size))
-		if err = s.download(ctx, data, node, ref, forRead); err != nil {
-			continue
-		}
-		if xxhash.Sum64(data.Bytes()) == ref.Checksum {
-			return data.Bytes(), nil
-		}
-		err = fmt.Errorf("the copy on %s is damaged", s.cfg.Scatter.Peers.Name(node))
-		s.accuse(ctx, node, ref)
-	}
-	return nil, fmt.Errorf("read %s %v: %w", ref.ID.Kind(), ref.ID, err)
 }
 
 // Held returns this node's copies of a group's files of one kind, by ID, less those that are known to be damaged.

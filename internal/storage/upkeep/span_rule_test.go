@@ -309,3 +309,14 @@ func TestASpanThatIsBeingLoadedWaits(t *testing.T) {
 		t.Errorf("the series lies in %v", s.spansOf(0))
 	}
 }
+
+// Their windows do not lie together, so only merges keep a long chart's pieces few.
+func TestSmallClustersGetFewSpansToo(t *testing.T) {
+	for nodes := 1; nodes < 6; nodes++ {
+		s := newShelf(t, nodes, 1560)
+		s.load([]life{{0, 1559, 4}}, 0)
+		if s.settle(); len(s.spansOf(0)) > 60 || nodes > 3 && len(s.holdersOfAll(0)) > 0 {
+			t.Errorf("on %d nodes, thirty years lie in %d spans, and %v have them all", nodes, len(s.spansOf(0)), s.holdersOfAll(0))
+		}
+	}
+}
