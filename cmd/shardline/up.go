@@ -18,7 +18,7 @@ import (
 
 // layoutFlags are chosen when a cluster is created.
 type layoutFlags struct {
-	Slice  longDuration `placeholder:"DURATION" help:"Longest time that one stored slice may span (default: 7d)."`
+	Slice  longDuration `placeholder:"DURATION" help:"Length of a window, within which each new slice lies (default: 7d)."`
 	Groups uint16       `placeholder:"N" help:"A fixed number of home groups (default: two a node, from 16 to 1,024, and more as nodes join)."`
 
 	PlaceBy string `placeholder:"LABEL" help:"Keep the devices that share this label's value, such as a farm's, on few nodes."`

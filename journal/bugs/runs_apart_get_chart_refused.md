@@ -13,13 +13,15 @@ State: open
 **Moving a window as one** is built too, and removes one cause. Those slices of a window that leave all their holders are logged in one entry, and none is if a copy fails. Before, an entry ended after 64 files or 256 MiB, and listed whatever had been copied.
 A slice that keeps a holder, or is short of copies, moves as before, so no repair waits. With full disks, the copies that were made stay on their new nodes, and the old nodes free no part of a window until all of it has moved.
 
-It does not end the bug. A slice that is sealed during the move goes straight to the new holders, and lies apart from its window until that has moved, which it may never do. The simulator shows that with one late series in a drain of three nodes.
+**Sealing to the old holders** is built for a span that leaves nodes which are all active and have space, as after the rise to version 7, a join or an exception. A job that is open when the move is logged lies apart until the next pass, which begins within 10 s and takes such slices first.
+
+Neither ends the bug. In a drain, a slice that is sealed during the move goes straight to the new holders, and lies apart from its window until that has moved, which it may never do. The simulator shows that with one late series in a drain of three nodes.
 
 | Not built | Why |
 |---|---|
 | Listing both sets of holders for the old slices | They cannot gain holders that they cannot be copied to, and that is the move that cannot end |
-| Sealing to the old holders until the window has moved | Those may be full or leaving. Every kind of job would need it, and a job that is open when the move is logged would again lie apart |
+| Sealing to old holders that are draining or full | A removal relies on no new job being given a draining node |
 | Sampling overlapping runs where they lie | It is the one fix for any layout, and a new protocol for charts and folds |
 
-**Tests.** `TestTheSlicesOfAWindowMoveAsOne` and `TestNoMovePartsTheSlicesOfAWindow` pass. `TestASliceThatIsSealedDuringAMoveLiesWithItsWindow` is expected to fail.
+**Tests.** `TestTheSlicesOfAWindowMoveAsOne`, `TestASliceThatIsSealedWhileItsWindowMovesJoinsIt` and `TestNoMovePartsTheSlicesOfAWindow` pass. `TestASliceThatIsSealedDuringAMoveLiesWithItsWindow` is expected to fail.
 So are `TestAChartIsAnsweredThoughItsLongRunsStayApart` and `TestTwoSeriesWhoseRunsShareNoHolderKeepTheirShareOfTheBudget`, whose layout is fixed, so that no way of moving can pass them.
