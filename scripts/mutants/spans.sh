@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-mutant span-holders replication/placement/anchors.go 'return cluster.SpanStep' 'return 1' ./internal/sim/promises -run WindowsMoveToTheirSpans
+mutant span-holders replication/placement/pivots.go 'return cluster.SpanStep' 'return 1' ./internal/sim/promises -run WindowsMoveToTheirSpans
 mutant span-joins-move storage/home/jobholders.go 'r.state.HoldersOf(span)' 'nil' ./internal/sim/promises -run SealedWhileItsWindowMoves
 mutant span-whole-series storage/upkeep/span_rule.go 's.keepSpread(job, within); ' '' ./internal/storage/upkeep -run SeriesReachTheSpans
 mutant span-strays storage/upkeep/span_rule.go 'p.stray = true' '_ = p' ./internal/storage/upkeep -run SealedApartJoin

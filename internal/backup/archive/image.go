@@ -169,7 +169,7 @@ func (m *Image) soundFile(f *File, shape Shape) bool {
 // InSpan reports whether all of a file's runs lie in its span, if windows have that length.
 func (f *File) InSpan(sliceNanos int64) bool {
 	span := f.Ref.SpanAt(f.Window)
-	if !slices.Contains([]uint8{0, 4, 16, cluster.WidestSpan}, f.Ref.Span) || span.Anchor() != f.Window {
+	if !slices.Contains([]uint8{0, 4, 16, cluster.WidestSpan}, f.Ref.Span) || span.Pivot() != f.Window {
 		return false
 	}
 	for _, run := range f.Runs {

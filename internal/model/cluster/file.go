@@ -37,7 +37,7 @@ type FileRef struct {
 // Windows returns the length of a file's span.
 func (r *FileRef) Windows() int64 { return max(1, int64(r.Span)) }
 
-// SpanAt returns the span of a file that is listed under a window, which is the span's anchor.
+// SpanAt returns the span of a file that is listed under a window, which is the span's pivot.
 func (r *FileRef) SpanAt(window int64) Span { return SpanAround(window, r.Windows()) }
 
 // Stage says whether a file has yet to be rewritten for its own sake.
@@ -50,7 +50,7 @@ const (
 	Finished
 )
 
-// Exception puts a group's files of one anchor (see Span) elsewhere than the rule of placement would, to even out the disks.
+// Exception puts a group's files of one pivot (see Span) elsewhere than the rule of placement would, to even out the disks.
 type Exception struct {
 	Group   GroupID
 	Window  int64

@@ -56,11 +56,11 @@ func (s Span) Times(sliceNanos int64) (first, last int64) {
 	return first, last
 }
 
-// Anchor returns the window that chooses the span's holders. Stored data depends on this function.
+// Pivot returns the window that chooses the span's holders. Stored data depends on this function.
 //
-// Spans of one length take each of their four parts in turn, and those do likewise. So neighbours have an even anchor and
+// Spans of one length take each of their four parts in turn, and those do likewise. So neighbours have an even pivot and
 // an odd one, and a quarter of what merges into a span is on its holders already.
-func (s Span) Anchor() int64 {
+func (s Span) Pivot() int64 {
 	turn := (s.First / s.Length) & (SpanStep - 1)
 	return s.First + turn*(s.Length-1)/(SpanStep-1)
 }

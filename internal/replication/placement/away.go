@@ -17,7 +17,7 @@ const LongSeries = 8
 func SendAway(t *cluster.Topology, shares []Share) {
 	var away []cluster.GroupWindow
 	h := NewHolders(t)
-	for _, s := range h.byAnchor(shares) {
+	for _, s := range h.byPivot(shares) {
 		if w := (cluster.GroupWindow{Group: s.Group, Window: s.Window}); slices.Contains(t.Cells.Away, w) != s.Confining {
 			away = append(away, w)
 		}

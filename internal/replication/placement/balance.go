@@ -91,7 +91,7 @@ func newBalancer(t *cluster.Topology, shares []Share) *balancer {
 		Holders: NewHolders(t), held: make([][]sized, len(t.Nodes)+1), load: make([]float64, len(t.Nodes)+1),
 		inWindow: map[nodeWindow]float64{},
 	}
-	for _, share := range b.byAnchor(shares) {
+	for _, share := range b.byPivot(shares) {
 		s := sized{place{share.Group, share.Window}, float64(share.Bytes)}
 		b.shares = append(b.shares, s)
 		for _, n := range b.Of(s.group, s.window) {

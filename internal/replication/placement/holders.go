@@ -27,7 +27,7 @@ const (
 // depend on node IDs alone, so a change of members moves few files. They know nothing of sizes, so the topology
 // may list exceptions: see Balance.
 //
-// From Version7 on, the four windows of a span all lie where one of them would: see Anchor. Before that, a stretch of
+// From Version7 on, the four windows of a span all lie where one of them would: see Pivot. Before that, a stretch of
 // small windows counts as one on each side, until it has a large window, or a series that lies on one side only: see Spread.
 //
 // In a cluster that has cells, the sides only supply stand-ins: see inCell.
@@ -114,7 +114,7 @@ func (h *Holders) All() []cluster.NodeID { return h.nodes }
 // byRule returns the active nodes, in different domains, that should hold a group's files for a window.
 // With too few domains, the copies span all that there are. While nodes are awaited, only they have stand-ins.
 func (h *Holders) byRule(group cluster.GroupID, window int64) []cluster.NodeID {
-	window = h.Anchor(window)
+	window = h.Pivot(window)
 	if h.cells != nil {
 		return h.inCell(group, window)
 	}

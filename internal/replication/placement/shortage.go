@@ -73,7 +73,7 @@ func (h *Holders) replaceShort(holders, have, standIns []cluster.NodeID) {
 // before or after it, and take turns.
 func (h *Holders) standIns(at place) (apart, neighbours []cluster.NodeID) {
 	h.split.Do(h.drawSides)
-	at.window = h.Anchor(at.window)
+	at.window = h.Pivot(at.window)
 	side := uint64(at.window) & 1
 	if h.cells != nil {
 		side ^= uint64(at.group) & 1

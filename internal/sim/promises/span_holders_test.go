@@ -74,7 +74,7 @@ func TestASliceThatIsSealedWhileItsWindowMovesJoinsIt(t *testing.T) {
 // exceptWindow sends the present window to the nodes that lack it.
 func exceptWindow(t *cluster.Topology, leavers []cluster.NodeID) {
 	window := cluster.WindowOf(sim.Epoch.UnixNano(), t.SliceNanos)
-	moved := cluster.Exception{Window: cluster.SpanAround(window, cluster.SpanStep).Anchor()}
+	moved := cluster.Exception{Window: cluster.SpanAround(window, cluster.SpanStep).Pivot()}
 	for _, n := range t.Nodes {
 		if !slices.Contains(leavers, n.ID) {
 			moved.Holders = append(moved.Holders, n.ID)

@@ -236,7 +236,7 @@ func (r *rig) inCells() error {
 		nodes := top.Groups[g].Replicas
 		for _, f := range files {
 			excepted := slices.ContainsFunc(top.Exceptions, func(e cluster.Exception) bool {
-				return e.Group == g && e.Window == placement.NewHolders(top).Anchor(f.Window)
+				return e.Group == g && e.Window == placement.NewHolders(top).Pivot(f.Window)
 			})
 			if f.Live && f.Ref.ID.Kind() == cluster.SliceFile && !excepted {
 				nodes = slices.Concat(nodes, f.Ref.Holders)

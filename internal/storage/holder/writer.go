@@ -211,7 +211,7 @@ func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft,
 		if w.job.Format == slice.Version4 {
 			ref.Format = slice.Version4
 		}
-		d = &draft{Built: manifest.Built{Ref: ref, Window: to.span.Anchor()}}
+		d = &draft{Built: manifest.Built{Ref: ref, Window: to.span.Pivot()}}
 		w.open[to] = d
 	}
 	return d, nil

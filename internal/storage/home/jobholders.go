@@ -63,7 +63,7 @@ func (r *replica) readTopology(ctx context.Context) error {
 func (r *replica) holdersFor(job uint64, span cluster.Span) []cluster.NodeID {
 	for {
 		l := r.svc.currentLayout()
-		if nodes := l.Beside(r.state.HoldersOf(span), r.group, span.Anchor()); r.countOn(job, l, nodes) {
+		if nodes := l.Beside(r.state.HoldersOf(span), r.group, span.Pivot()); r.countOn(job, l, nodes) {
 			return nodes
 		}
 	}

@@ -14,9 +14,9 @@ func (s *State) Confined(least int, chance uint64) (windows []int64, complete bo
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	type lie struct {
-		windows, anchors int
-		last, chosen     int64
-		common           [cluster.Copies]cluster.NodeID
+		windows, pivots int
+		last, chosen    int64
+		common          [cluster.Copies]cluster.NodeID
 	}
 	var series []lie // by ID
 	count := func(t table, holders []cluster.NodeID) {
@@ -31,7 +31,7 @@ func (s *State) Confined(least int, chance uint64) (windows []int64, complete bo
 			}
 			if w := t.file.window; l.windows == 0 || l.last != w {
 				if l.windows == 0 || !together.Has(l.last) {
-					l.anchors++
+					l.pivots++
 				}
 				more := int(min(t.file.ref.Windows(), int64(run.Count))) // at most
 				if l.windows, l.last = l.windows+more, w; chance%uint64(l.windows) < uint64(more) {
@@ -61,7 +61,7 @@ func (s *State) Confined(least int, chance uint64) (windows []int64, complete bo
 		}
 	}
 	at := slices.IndexFunc(series, func(l lie) bool {
-		return l.windows >= least && l.anchors > 1 && l.common != [cluster.Copies]cluster.NodeID{}
+		return l.windows >= least && l.pivots > 1 && l.common != [cluster.Copies]cluster.NodeID{}
 	})
 	if at < 0 {
 		return nil, true

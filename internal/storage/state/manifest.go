@@ -11,7 +11,7 @@ import (
 // file is a file that some readable index needs: a slice, or else a manifest or a copy of the state.
 type file struct {
 	ref    *cluster.FileRef // replaced, never changed, since readers share it
-	window int64            // which chooses its holders; for a slice that is its span's anchor
+	window int64            // which chooses its holders; for a slice that is its span's pivot
 	outline
 	Lifetime
 
@@ -284,7 +284,7 @@ func (m *fileList) hasWindow(window int64) bool {
 // slicesIn returns those of exactly that span, in a new list.
 func (m *fileList) slicesIn(span cluster.Span) []*file {
 	files := slices.Clone(m.shelved.of(span))
-	for _, f := range m.byWindow[span.Anchor()] {
+	for _, f := range m.byWindow[span.Pivot()] {
 		if f.ref.Span == span.Stored() {
 			files = append(files, f)
 		}

@@ -239,7 +239,7 @@ func (w *world) build(job uint64, columns []Column) []manifest.Built {
 				id := cluster.FileID{Job: job, Seq: uint32(len(built))}
 				w.files[id] = map[uint32]manifest.Points{}
 				ref := cluster.FileRef{ID: id, Holders: []cluster.NodeID{1}, Span: span.Stored()}
-				k, built = len(built), append(built, manifest.Built{Ref: ref, Window: span.Anchor()})
+				k, built = len(built), append(built, manifest.Built{Ref: ref, Window: span.Pivot()})
 			}
 			b := &built[k]
 			run := w.files[b.Ref.ID][col.Series]

@@ -45,7 +45,7 @@ func (all *shelvedSlices) each(yield func(*file) bool) {
 	}
 }
 
-// listedUnder returns the part of a list whose anchors are in [first, last].
+// listedUnder returns the part of a list whose pivots are in [first, last].
 func listedUnder(list []*file, first, last int64) []*file {
 	list = list[sort.Search(len(list), func(i int) bool { return list[i].window >= first }):]
 	return list[:sort.Search(len(list), func(i int) bool { return list[i].window > last })]

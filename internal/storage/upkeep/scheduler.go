@@ -121,7 +121,7 @@ func (s *Scheduler) laneFor(w *window, t *task) *lane {
 	}
 	prompt, unhurried := s.lanes[:1], s.lanes[1:4]
 	if t.readsStore() {
-		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id.Anchor()), space.Tight) != nil { // its files take space until they are offloaded too
+		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id.Pivot()), space.Tight) != nil { // its files take space until they are offloaded too
 			return nil
 		}
 		prompt, unhurried = s.lanes[4:], s.lanes[4:]
@@ -141,7 +141,7 @@ func (s *Scheduler) laneFor(w *window, t *task) *lane {
 	case purge:
 		return s.free(prompt)
 	case finish:
-		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id.Anchor()), space.Tight) != nil {
+		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id.Pivot()), space.Tight) != nil {
 			return nil
 		}
 	}

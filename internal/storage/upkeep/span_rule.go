@@ -267,7 +267,7 @@ func (s *survey) joiners(span cluster.Span, within []spanned, present map[uint32
 // keepSpread takes out of a job each series of which a node would then have all that lies in and beside the widest span,
 // unless it has that already. A side counts as one more node, as it becomes three when a small cluster grows.
 func (s *survey) keepSpread(job *respan, within []spanned) {
-	holders, side := s.holders(job.span.Anchor()), job.span.Anchor()&1
+	holders, side := s.holders(job.span.Pivot()), job.span.Pivot()&1
 	const sideBit = 1 << cluster.Copies
 	sharedWith := func(f spanned) (bits uint8) {
 		for _, node := range s.holders(f.Window) {
@@ -275,7 +275,7 @@ func (s *survey) keepSpread(job *respan, within []spanned) {
 				bits |= 1 << at
 			}
 		}
-		if cluster.SpanAround(f.Window, cluster.SpanStep).Anchor()&1 == side {
+		if cluster.SpanAround(f.Window, cluster.SpanStep).Pivot()&1 == side {
 			bits |= sideBit
 		}
 		return bits

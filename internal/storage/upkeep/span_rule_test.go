@@ -54,7 +54,7 @@ func (s *shelf) write(span cluster.Span, added uint64, points map[uint32][]int64
 		}
 		if f == nil || f.Points >= s.filePoints {
 			ref := &cluster.FileRef{ID: cluster.FileID{Job: s.index, Seq: uint32(len(s.times))}, Span: span.Stored()}
-			f = &file{FileInfo: state.FileInfo{Ref: ref, Window: span.Anchor(), Last: last, From: s.index, Added: added}, First: first, FirstSeries: series}
+			f = &file{FileInfo: state.FileInfo{Ref: ref, Window: span.Pivot(), Last: last, From: s.index, Added: added}, First: first, FirstSeries: series}
 			s.files, s.times[f] = append(s.files, f), map[uint32][]int64{}
 		}
 		s.times[f][series] = times
@@ -188,9 +188,9 @@ func (s *shelf) spansOf(series uint32) (spans []cluster.Span) {
 
 func (s *shelf) holdersOfAll(series uint32) []cluster.NodeID {
 	spans := s.spansOf(series)
-	common := s.rule.holders(spans[0].Anchor())
+	common := s.rule.holders(spans[0].Pivot())
 	for _, span := range spans {
-		common = slices.DeleteFunc(common, func(n cluster.NodeID) bool { return !slices.Contains(s.rule.holders(span.Anchor()), n) })
+		common = slices.DeleteFunc(common, func(n cluster.NodeID) bool { return !slices.Contains(s.rule.holders(span.Pivot()), n) })
 	}
 	return common
 }

@@ -406,7 +406,7 @@ func (p *spanPlan) merges(st *state.State) (merges []*manifest.Merge, _ error) {
 			return nil, err
 		}
 		m.Series = slices.DeleteFunc(m.Series, func(of manifest.MergeSeries) bool { return p.lengths[of.Series] != r.length })
-		m.Window, m.Span, m.Clip = r.into.Anchor(), r.into.Stored(), r.clip
+		m.Window, m.Span, m.Clip = r.into.Pivot(), r.into.Stored(), r.clip
 		merges = append(merges, m)
 	}
 	return merges, nil

@@ -14,38 +14,38 @@ func windowsTogether(t *cluster.Topology) int64 {
 	return 1
 }
 
-// Anchor returns the window whose holders a window has. The rule and the topology's exceptions know only those.
-func (h *Holders) Anchor(window int64) int64 { return cluster.SpanAround(window, h.together).Anchor() }
+// Pivot returns the window whose holders a window has. The rule and the topology's exceptions know only those.
+func (h *Holders) Pivot(window int64) int64 { return cluster.SpanAround(window, h.together).Pivot() }
 
 // Before returns the latest window before this one that lies on the other side.
 func (h *Holders) Before(window int64) int64 { return cluster.SpanAround(window, h.together).First - 1 }
 
-// beside returns the anchors of the spans before and after each span that an anchor stands for.
-func (h *Holders) beside(anchor int64) (anchors []int64) {
+// beside returns the pivots of the spans before and after each span that a pivot stands for.
+func (h *Holders) beside(pivot int64) (pivots []int64) {
 	for length := h.together; length <= cluster.WidestSpan; length *= cluster.SpanStep {
-		span := cluster.SpanAround(anchor, length)
-		if span.Anchor() != anchor || length > 1 && h.together == 1 {
+		span := cluster.SpanAround(pivot, length)
+		if span.Pivot() != pivot || length > 1 && h.together == 1 {
 			break
 		}
 		before, after := cluster.SpanAround(span.First-1, length), cluster.SpanAround(span.Last()+1, length)
-		anchors = append(anchors, before.Anchor(), after.Anchor())
+		pivots = append(pivots, before.Pivot(), after.Pivot())
 	}
-	return anchors
+	return pivots
 }
 
 // neighbours returns the holders of the spans beside a place, some of them more than once.
 func (h *Holders) neighbours(at place) (nodes []cluster.NodeID) {
-	for _, anchor := range h.beside(at.window) {
-		nodes = append(nodes, h.byRule(at.group, anchor)...)
+	for _, pivot := range h.beside(at.window) {
+		nodes = append(nodes, h.byRule(at.group, pivot)...)
 	}
 	return nodes
 }
 
-// byAnchor joins the shares that lie together.
-func (h *Holders) byAnchor(shares []Share) (joined []Share) {
+// byPivot joins the shares that lie together.
+func (h *Holders) byPivot(shares []Share) (joined []Share) {
 	index := map[place]int{}
 	for _, s := range shares {
-		s.Window = h.Anchor(s.Window)
+		s.Window = h.Pivot(s.Window)
 		if at, seen := index[place{s.Group, s.Window}]; seen {
 			joined[at].Bytes += s.Bytes
 			joined[at].Confining = joined[at].Confining || s.Confining

@@ -26,10 +26,10 @@ func TestASpanLiesTogetherAndApartFromTheNext(t *testing.T) {
 					}
 					for _, length := range []int64{4, 16, 64} {
 						span, next := cluster.SpanAround(w, length), cluster.SpanAround(w+length, length)
-						if !span.Has(span.Anchor()) {
-							t.Fatalf("%v has its anchor at %d", span, span.Anchor())
+						if !span.Has(span.Pivot()) {
+							t.Fatalf("%v has its pivot at %d", span, span.Pivot())
 						}
-						if common := commonHolders(h, g, span.Anchor(), next.Anchor()); len(common) > 0 {
+						if common := commonHolders(h, g, span.Pivot(), next.Pivot()); len(common) > 0 {
 							t.Fatalf("%v: %v hold both %v and %v of group %d", size, common, span, next, g)
 						}
 					}
