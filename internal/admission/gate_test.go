@@ -121,3 +121,46 @@ func TestAChoreGivesWayToChartsAndStillEnds(t *testing.T) {
 		p.Sleep(6 * time.Second)
 	})
 }
+
+// waitAmong returns how long a step waits while twenty queries of another class and age keep a gate full.
+func waitAmong(t *testing.T, class, others admission.Class, age, othersAge time.Duration) (wait time.Duration) {
+	simulate(t, func(p *sim.Process) {
+		g := gate.New(p, 2)
+		step := func(class admission.Class, age time.Duration) {
+			_ = g.Acquire(context.Background(), admission.Flow{Class: class}, p.Now()-age, 1)
+			p.Sleep(time.Millisecond)
+			g.Release(admission.Flow{Class: class}, 1)
+		}
+		for range 20 {
+			p.Go(func() {
+				for p.Now() < 3*time.Second {
+					step(others, othersAge)
+				}
+			})
+		}
+		if othersAge > 0 {
+			p.Sleep(time.Second)
+		}
+		p.Sleep(time.Millisecond)
+		began := p.Now()
+		step(class, age)
+		wait = p.Now() - began
+		p.Sleep(4 * time.Second)
+	})
+	return wait
+}
+
+func TestAnOldLongChartPassesNewShortOnes(t *testing.T) {
+	young, old := waitAmong(t, admission.Sizes-1, 0, 0, 0), waitAmong(t, admission.Sizes-1, 0, 1500*time.Millisecond, 0)
+	if young < 20*time.Millisecond || old > 3*time.Millisecond {
+		t.Errorf("a new one waited %v, and an old one %v", young, old)
+	}
+}
+
+func TestNoOldFloodPassesABystander(t *testing.T) {
+	for _, class := range []admission.Class{0, admission.Sizes - 1, admission.Applies} {
+		if wait := waitAmong(t, class, 5, 0, time.Minute); wait > 3*time.Millisecond {
+			t.Errorf("class %d waited %v", class, wait)
+		}
+	}
+}

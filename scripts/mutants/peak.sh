@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Short charts in a burst, and the first wave of a flood.
-mutant equal-turns admission/gate/gate.go 'cmp.Compare(g.rank(a.class()), g.rank(b.class()))' 'cmp.Compare(g.shareOf(a).held, g.shareOf(b).held)' ./internal/gateway -run ShortChartsPass
+mutant equal-turns admission/gate/gate.go 'g.deadline(f, now) < g.deadline(next, now)' 'g.shareOf(f).held < g.shareOf(next).held' ./internal/gateway -run ShortChartsPass
 mutant small-starves-large admission/gate/usage.go 'return g.usage.shares[c] + ' 'return ' ./internal/admission -run NoSizeStarves
 mutant tick-goes-first admission/gate/usage.go 'writeHandicap = 12' 'writeHandicap = 0' ./internal/admission -run PassesATick
 mutant transit-weighs-nothing admission/class.go 'max(c.Work(), c.Transit)' 'c.Work()' ./internal/sim/overload -run LittleOfAFlood
@@ -12,3 +12,7 @@ mutant unpinned-copies query/cache/runs.go ' || run.pins > 0' '' ./internal/gate
 mutant few-long-are-a-flood admission/limiter/capacity.go 'fewAmong = 3' 'fewAmong = 3000' ./internal/admission -run FewLong
 mutant hanging-ends-overload admission/limiter/limiter.go '!p.class().overloaded(now) && ' '' ./internal/admission -run WhoseQueriesHang
 mutant repaid-at-another-price admission/limiter/permit.go 'pay(p.unit()' 'pay(p.req.Cost.Work()' ./internal/admission -run NewKinds
+mutant age-counts-nothing admission/gate/usage.go 'max(f.waiters[0].born, now-wholeUse/2)' 'now' ./internal/admission -run AnOldLongChart
+mutant age-counts-for-ever admission/gate/usage.go 'max(f.waiters[0].born, now-wholeUse/2)' 'f.waiters[0].born' ./internal/admission -run NoOldFlood
+mutant undecided-waits-for-pulses replication/control/majority.go 'host.WaitDecided(' 'host.WaitApplied(' ./internal/sim/overload -run EntryUndecided
+mutant submit-may-wait storage/paged/async_linux.go 'readFlags: unix.RWF_NOWAIT, ' '' ./internal/storage/paged -run HoldsNoThread

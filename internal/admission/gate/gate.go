@@ -15,9 +15,9 @@ import (
 	"github.com/shardline/shardline/internal/base/tuning"
 )
 
-// Gate shares out a resource in short turns. Of the classes that wait, the one that has lately used least goes next: see
-// usage. Within a class it is the address and then the flow that holds least, and then the oldest query. So a flood
-// delays only its own kind, and a query that has begun is finished before newer ones are started.
+// Gate shares out a resource in short turns. Each class puts forward the address and then the flow that holds least, and
+// then its oldest query. Of those, the one with the earliest deadline goes next, which is later the more its class has
+// lately used. So a flood delays only its own kind, and a query that has begun is finished before newer ones are started.
 //
 // A turn cannot be interrupted. So while all turns are long ones, a class that has none may take one beyond the capacity.
 type Gate struct {
@@ -177,8 +177,9 @@ func (g *Gate) regrant() {
 // grant serves waiters until the next in line does not fit. Nobody passes it, so large ones do not starve.
 func (g *Gate) grant() {
 	for g.free >= 0 && g.waiters > 0 {
-		f := slices.MinFunc(g.waiting, g.compare)
-		w, now := f.waiters[0], g.rt.Now()
+		now := g.rt.Now()
+		f := g.next(now)
+		w := f.waiters[0]
 		beyond := g.free == 0 && g.shareOf(f).held == 0 && now-g.filledAt >= tuning.LongTurn
 		if w.size > g.free && !beyond {
 			return
@@ -199,9 +200,30 @@ func (g *Gate) grant() {
 
 func (g *Gate) noteWait(wait time.Duration) { g.wait.Add((int64(wait) - g.wait.Load()) / 4) }
 
-func (g *Gate) compare(a, b *flow) int {
-	return cmp.Or(cmp.Compare(g.rank(a.class()), g.rank(b.class())), cmp.Compare(a.address.Amount, b.address.Amount),
-		cmp.Compare(a.held, b.held), cmp.Compare(a.waiters[0].born, b.waiters[0].born))
+// next returns the flow whose turn it is. Some must be waiting.
+func (g *Gate) next(now time.Duration) (next *flow) {
+	var firsts [admission.Classes]*flow
+	for _, f := range g.waiting {
+		if first := &firsts[f.class()]; *first == nil || compareInClass(f, *first) < 0 {
+			*first = f
+		}
+	}
+	for _, f := range firsts[:admission.Sizes] {
+		if f != nil && (next == nil || g.deadline(f, now) < g.deadline(next, now)) {
+			next = f
+		}
+	}
+	for _, f := range firsts[admission.Sizes:] { // no age gets a query past writes, which all queries wait for
+		if f != nil && (next == nil || g.rank(f.class()) < g.rank(next.class())) {
+			next = f
+		}
+	}
+	return next
+}
+
+func compareInClass(a, b *flow) int {
+	return cmp.Or(cmp.Compare(a.address.Amount, b.address.Amount), cmp.Compare(a.held, b.held),
+		cmp.Compare(a.waiters[0].born, b.waiters[0].born))
 }
 
 // class takes any, as it is another node that names it.

@@ -10,6 +10,8 @@ const (
 	whole = 1 << 30 // of a Gate's capacity
 	// usageLife is about as long as a wide dashboard takes.
 	usageLife = 500 * time.Millisecond
+	// wholeUse is how much later a class's deadlines are if it has used all of the capacity. journal/deadlines.md has others.
+	wholeUse = 4 * time.Second
 )
 
 // handicaps is the percentage that each class counts as having used anyway. It rises most where long charts begin, or those
@@ -49,4 +51,10 @@ func (g *Gate) account(now time.Duration) {
 // a rest, as a tick of posts does, never has all of the capacity while short charts wait.
 func (g *Gate) rank(c admission.Class) int64 {
 	return g.usage.shares[c] + g.classes[c].held*(whole/g.capacity)/4 + handicaps[c]*whole/100
+}
+
+// deadline is when a flow's first query began, plus its class's rank in time. Without the age, the long charts of a burst
+// would go last in every round. It counts only up to half of all use, so no old flood passes a class that has used little.
+func (g *Gate) deadline(f *flow, now time.Duration) time.Duration {
+	return max(f.waiters[0].born, now-wholeUse/2) + time.Duration(g.rank(f.class())*wholeUse.Microseconds()/whole)*time.Microsecond
 }
