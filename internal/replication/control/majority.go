@@ -19,7 +19,7 @@ const leaderPatience, mostReadTime = 20 * time.Millisecond, 250 * time.Milliseco
 const spareFor = time.Second
 
 // read asks the leader, and a majority if the leader is slow. So a paused leader delays no chart, unless
-// it left an entry half committed, which only its successor can decide.
+// it left an entry half committed, which only its successor can decide: see consensus.Host.WaitDecided.
 func (c *Client) read(ctx context.Context, _ []struct{}) (cluster.Cut, error) {
 	if c.router.InCrowd(ctx) {
 		return c.ask(ctx, methodRead, request{})
@@ -117,7 +117,7 @@ func (s *Service) testify(ctx context.Context, req *request) (*testimony, error)
 		return nil, cluster.Errorf(cluster.Unavailable, "it has not caught up with the control group")
 	}
 	_, end := host.LogEnd(cluster.ControlGroup)
-	if err := host.WaitApplied(ctx, cluster.ControlGroup, end); err != nil {
+	if err := host.WaitDecided(ctx, cluster.ControlGroup, end); err != nil {
 		return nil, err
 	}
 	status := host.Status(cluster.ControlGroup)
