@@ -145,6 +145,7 @@ func (s *server) observeChart(w *response, req *chart.Request, answer *chart.Ans
 	w.details = []any{"outcome", outcome, "computed_in", took, "method", req.Method, "points", req.Points, "grid", req.Grid}
 	if err == nil {
 		w.details = append(w.details, "series", len(answer.Lines), "rounds", answer.Cost.Rounds, "nodes", answer.Cost.Nodes,
-			"hedges", answer.Cost.Hedges, "moved_bytes", answer.Cost.MovedBytes, "admitted_in", answer.Cost.Admitting, "longest_call", answer.Cost.Longest)
+			"hedges", answer.Cost.Hedges, "moved_bytes", answer.Cost.MovedBytes, "admitted_in", answer.Cost.Waits.Admission,
+			"waits", answer.Cost.Waits.Rounded(), "longest_call", answer.Cost.Longest)
 	}
 }

@@ -94,7 +94,7 @@ func (q *query) reserve(ctx context.Context, cost admission.Cost, beforeWait fun
 	return q.refusal(q.permit.Change(ctx, q.asking().Cost, beforeWait))
 }
 
-func (q *query) admitted(asked time.Duration) { q.admitting += q.gw.rt.Now() - asked }
+func (q *query) admitted(asked time.Duration) { q.nodes.Waits.Admission += q.gw.rt.Now() - asked }
 
 func (q *query) refusal(err error) error {
 	switch {

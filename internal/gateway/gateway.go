@@ -134,7 +134,6 @@ type query struct {
 	// What it has taken so far.
 	used, diskUsed time.Duration
 	traffic        *traffic
-	admitting      time.Duration // waiting for its permit
 	longestCall    chart.Call
 	told           struct{ cores, disk time.Duration } // to Config.Used
 
@@ -267,8 +266,10 @@ func (q *query) spent() chart.Cost {
 	if q.readable != nil {
 		return chart.Cost{}
 	}
+	waits := q.nodes.Waits
+	waits.Gateway = max(0, q.gw.rt.Now()-q.began-waits.Total())
 	return chart.Cost{
 		Rounds: q.nodes.Rounds, Requests: q.nodes.Calls, Nodes: q.nodes.Nodes, Hedges: q.nodes.Hedges,
-		MovedBytes: q.traffic.total(), ReservedBytes: q.cost.Bytes, Admitting: q.admitting, Longest: q.longestCall,
+		MovedBytes: q.traffic.total(), ReservedBytes: q.cost.Bytes, Waits: waits, Longest: q.longestCall,
 	}
 }

@@ -42,7 +42,7 @@ func (q *query) spare() int64 {
 func (q *query) restart(first query) {
 	q.permit.Release()
 	wire.Recycle(q.replies)
-	first.used, first.diskUsed, first.admitting, first.told = q.used, q.diskUsed, q.admitting, q.told
+	first.used, first.diskUsed, first.told = q.used, q.diskUsed, q.told
 	first.cut, first.generation, first.metadata = q.cut, q.generation, q.metadata
 	first.words, first.restarts, first.waits, first.leftAtStart = new(lexicon), q.restarts+1, q.waits, q.traffic.left()
 	*q = first

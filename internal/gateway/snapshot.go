@@ -83,7 +83,9 @@ func (q *query) openSnapshot(ctx context.Context) error {
 	if q.scope.Snapshot != "" || q.cut != nil {
 		find = q.namedSnapshot
 	}
+	asked := q.gw.rt.Now()
 	s, err := find(ctx)
+	q.nodes.Waits.Snapshot += q.gw.rt.Now() - asked
 	q.topo = q.gw.cfg.Control.Topology() // the cut may have newer groups
 	if err != nil {
 		return err

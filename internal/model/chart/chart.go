@@ -158,7 +158,7 @@ func (l *Line) Len() int {
 type Cost struct {
 	Rounds, Requests, Nodes, Hedges int
 	MovedBytes, ReservedBytes       int64
-	Admitting                       time.Duration // its wait for that
+	Waits                           Waits
 	Longest                         Call
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 )
@@ -53,6 +54,8 @@ type Session struct {
 	// Hardness, if over one, is how much longer than their Work the tasks are expected to take.
 	Hardness    float64
 	LastFailure error // in the latest round
+	// Waits has the time of the rounds that have ended. The caller may add its own.
+	Waits chart.Waits
 
 	d        *Dispatcher
 	observer Observer

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 )
@@ -57,6 +58,7 @@ type Reply struct {
 type Report struct {
 	Took   time.Duration // from the call's arrival
 	Waited time.Duration // the part of that spent behind other work
+	Waits  chart.Waits   // all of Took, for the log
 	Load   liveness.Load
 }
 
@@ -93,10 +95,12 @@ type call struct {
 	late     time.Duration // after sent
 
 	reads                 bool // files
+	second                bool // it is none of the round's first calls
 	hedged, givenUp, over bool
 
 	// The call's goroutine sets these, before it hands the call back.
 	reply *Reply
+	back  time.Duration // when it ended
 	delay time.Duration // on its way
 	err   error
 }
@@ -111,9 +115,11 @@ type round struct {
 	open     []*call
 
 	queued   []time.Duration // of each useful call
+	last     *call           // the latest of those
 	stranded []int32
 	retryAt  time.Duration
 	metQueue bool
+	begun    bool // its first calls have left
 
 	wake     sched.Signal
 	mu       locks.Mutex[round]
@@ -133,6 +139,7 @@ func (s *Session) Run(ctx context.Context, e Exchange, tasks []Task) error {
 		all[i] = int32(i)
 	}
 	r.move(all, liveness.Down)
+	r.begun = true
 	for looked := r.began; r.left > 0; {
 		slept := rt.Now()
 		tick := min(max(tuning.PingAfter/2, (slept-r.began)/8), tuning.DownAfter/2)
@@ -152,7 +159,22 @@ func (s *Session) Run(ctx context.Context, e Exchange, tasks []Task) error {
 		}
 	}
 	s.observer.Queued(s.waits.add(r.queued))
+	r.account()
 	return nil
+}
+
+// account adds the time of a round that has ended to the Session's.
+func (r *round) account() {
+	c := r.last
+	if c == nil {
+		return
+	}
+	w := c.reply.Report.Waits
+	w.Transit = max(0, c.back-c.sent-c.reply.Report.Took)
+	if c.second {
+		w.Retries = c.sent - r.began
+	}
+	r.s.Waits.Add(w)
 }
 
 func (r *round) timeOut() error {
@@ -199,7 +221,7 @@ func (r *round) send(tasks []int32, within reach, hedgeFor *call) (unsent []int3
 		t.Last, t.tried, t.running, t.hopes = t.Nodes[k], t.tried|1<<k, t.running|1<<k, t.hopes+1
 		v := s.view(t.Last)
 		if v.call == nil {
-			v.call, v.planned = &call{node: t.Last, hedgeFor: hedgeFor}, true
+			v.call, v.planned = &call{node: t.Last, hedgeFor: hedgeFor, second: r.begun}, true
 			calls = append(calls, v.call)
 		}
 		c := v.call
@@ -225,6 +247,7 @@ func (r *round) start(c *call) {
 	d.Peers.Sent(c.node, c.work)
 	d.rt.Go(func() {
 		c.reply, c.err = do(r.ctx)
+		c.back = d.rt.Now()
 		d.Peers.Sent(c.node, -c.work)
 		switch {
 		case c.err != nil && r.ctx.Err() != nil:
@@ -284,6 +307,7 @@ func (r *round) receive(c *call) error {
 	}
 	if r.left < left && c.reply.Report != nil {
 		r.queued = append(r.queued, c.reply.Report.Waited+tuning.TransitWeight*c.delay)
+		r.last = c
 	}
 	if failure != nil {
 		r.s.LastFailure = fmt.Errorf("%s: %w", r.s.d.Peers.Name(c.node), failure)

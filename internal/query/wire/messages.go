@@ -91,6 +91,9 @@ type replyHeader struct {
 	Classes  uint16
 	Fetched  int64
 	Upkeep   int64
+	Queued   time.Duration
+	Parked   time.Duration
+	Stolen   time.Duration
 }
 
 type ResolveRequest struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 )
@@ -23,6 +24,17 @@ type Reply struct {
 	Upkeep   int64 // see rpc.Meter
 	Results  []Result
 	Buffers  [][]byte // hold the results' data, and belong to the reply
+
+	// These too are summed over its goroutines: their waits for a core, for the disk, and the part of Used without a core.
+	Queued, Parked, Stolen time.Duration
+}
+
+// Waits divides Took by what the request's goroutines waited for.
+func (r *Reply) Waits() chart.Waits {
+	queued := max(r.Queued, r.Waited) // release 0.6.1 has only the second
+	w := chart.Waits{Queue: queued, Cores: r.Used - r.Stolen, Stolen: r.Stolen, Disk: r.Parked}.Within(r.Took)
+	w.Replica = r.Took - w.Total()
+	return w
 }
 
 // Result is the outcome of one group or task.
@@ -44,6 +56,7 @@ func (r *Reply) encode() []byte {
 	header := replyHeader{
 		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold, Classes: r.Load.Classes, Fetched: r.Fetched, Upkeep: r.Upkeep,
 		Took: r.Took, Waited: r.Waited, Used: r.Used, DiskUsed: r.DiskUsed, Sizes: make([]int, len(r.Results)),
+		Queued: r.Queued, Parked: r.Parked, Stolen: r.Stolen,
 	}
 	size := 0
 	for i, one := range r.Results {
@@ -75,6 +88,7 @@ func decodeReply(data []byte) (*Reply, error) {
 		Load: liveness.Load{Work: header.Backlog, Disk: header.Disk, Cold: header.Cold, Classes: header.Classes},
 		Took: header.Took, Waited: header.Waited, Used: header.Used, DiskUsed: header.DiskUsed, Fetched: header.Fetched, Upkeep: header.Upkeep,
 		Results: make([]Result, len(header.Sizes)), Buffers: [][]byte{data},
+		Queued: header.Queued, Parked: header.Parked, Stolen: header.Stolen,
 	}
 	at := len(data) - len(rest)
 	for i, size := range header.Sizes {

@@ -122,7 +122,7 @@ func (s *shift) Park(wait func() error) error {
 		most = min(most, readersPerCore*max(cfg.Cores, 4))
 	}
 	s.call.crew.relieve(s.ctx, s.chunk, s.next, most)
-	return s.core.without(s.ctx, wait)
+	return s.core.park(s.ctx, wait)
 }
 
 func (s *shift) Batch() *paged.Batch { return &s.batch }
@@ -171,6 +171,8 @@ func (s *shift) run(readsFiles bool, f func() error) error {
 	defer places.Release(t.flow, 1)
 	if waited := t.rt.Now() - asked; waited > tuning.LongTurn && (s.far || !w.diskBound()) {
 		t.waited.Add(int64(waited))
+	} else {
+		t.parked.Add(int64(waited))
 	}
 	return s.core.run(s.ctx, f)
 }

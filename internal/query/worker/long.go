@@ -36,7 +36,7 @@ func (t *longTask) Place() (admission.Flow, time.Duration) {
 }
 
 func (t *longTask) Bill(disk time.Duration)      { t.core.turn.disk.Add(int64(disk)) }
-func (t *longTask) Park(wait func() error) error { return t.core.without(t.ctx, wait) }
+func (t *longTask) Park(wait func() error) error { return t.core.park(t.ctx, wait) }
 
 // onCore calls f on a core, as one of the node's open tasks.
 func (t *longTask) onCore(f func() error) error {

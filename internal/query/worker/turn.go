@@ -25,6 +25,8 @@ type turn struct {
 	waited atomic.Int64 // for a core, summed over its goroutines
 	used   atomic.Int64 // on a core, likewise
 	disk   atomic.Int64 // see paged.Task.Bill
+	parked atomic.Int64 // for the disk or a store, summed likewise
+	stolen atomic.Int64 // of used
 }
 
 // turnOf also holds what is fetched under ctx to the ticket's tab.
@@ -58,12 +60,13 @@ type core struct {
 	late time.Duration // added to when its query began, to order the query's tasks
 	held bool
 	on   gate.Turn
+	work sched.Stretch
 }
 
 func (c *core) take(ctx context.Context) error {
 	t, asked := c.turn, c.turn.rt.Now()
 	on, err := t.cores.Take(ctx, t.flow, t.born+c.late)
-	c.held, c.on = err == nil, on
+	c.held, c.on, c.work = err == nil, on, sched.BeginStretch(t.rt)
 	t.waited.Add(int64(on.Began - asked))
 	return err
 }
@@ -71,6 +74,7 @@ func (c *core) take(ctx context.Context) error {
 func (c *core) leave() {
 	if t := c.turn; c.held {
 		c.held = false
+		t.stolen.Add(int64(c.work.Stolen(t.rt.Now() - c.on.Began)))
 		t.used.Add(int64(c.on.Leave()))
 	}
 }
@@ -96,10 +100,20 @@ func (c *core) without(ctx context.Context, wait func() error) error {
 	return c.take(ctx)
 }
 
+// park is without for a wait for the disk or a store.
+func (c *core) park(ctx context.Context, wait func() error) error {
+	return c.without(ctx, func() error {
+		t, began := c.turn, c.turn.rt.Now()
+		defer func() { t.parked.Add(int64(t.rt.Now() - began)) }()
+		return wait()
+	})
+}
+
 // reply is for a request that ran in width goroutines.
 func (t *turn) reply(results []wire.Result, width int) *wire.Reply {
 	return &wire.Reply{
 		Results: results, Used: time.Duration(t.used.Load()), DiskUsed: time.Duration(t.disk.Load()),
 		Waited: time.Duration(t.waited.Load() / int64(max(1, width))),
+		Queued: time.Duration(t.waited.Load()), Parked: time.Duration(t.parked.Load()), Stolen: time.Duration(t.stolen.Load()),
 	}
 }

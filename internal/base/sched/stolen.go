@@ -1,0 +1,30 @@
+package sched
+
+import "time"
+
+// Stretch is work of one goroutine that waits for nothing. Its zero measures nothing.
+type Stretch struct {
+	thread int
+	ran    time.Duration
+}
+
+// BeginStretch takes two system calls.
+func BeginStretch(rt Runtime) (s Stretch) {
+	if _, isReal := rt.(realRuntime); isReal {
+		s.thread, s.ran = threadClock()
+	}
+	return s
+}
+
+// Stolen returns for how much of the time that the stretch has lasted its thread had no core, because the kernel or a
+// hypervisor gave that to others. It returns zero if it cannot tell, as when the goroutine has changed threads.
+func (s Stretch) Stolen(lasted time.Duration) time.Duration {
+	if s.thread == 0 {
+		return 0
+	}
+	thread, ran := threadClock()
+	if thread != s.thread {
+		return 0
+	}
+	return max(0, lasted-(ran-s.ran))
+}
