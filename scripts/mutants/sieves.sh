@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Links in sieves, a batch's opened edges, and minute values.
+# Links and arcs in sieves, a batch's opened edges, steady counts and minute values.
 mutant link-of-fractions sampling/sift/links.go 'isWhole(v[last-1]) && isWhole(v[last]) && isWhole(v[last+1])' 'true' ./internal/sampling/sift -run LinksSay
 mutant link-of-any-size sampling/sift/links.go 'math.Abs(v) < slice.MaxLinkedValue &&' '' ./internal/sampling/sift -run LinksSay
 mutant link-of-both-zeros sampling/sift/links.go 'math.Float64bits(l.v[i]) == math.Float64bits(l.v[i+1])' 'l.v[i] == l.v[i+1]' ./internal/sampling/sift -run LinksSay
@@ -12,3 +12,10 @@ mutant link-vague-guess sampling/sample/batch.go 'case l.doubt > math.MaxFloat64
 mutant link-in-old-file format/slice/sieve_links.go 'r.file.version >= Version4' 'true' ./internal/sampling/sift -run TiersAreFrozen
 mutant detail-drops-both-sides sampling/sample/batch_points.go '!opened || sign*offset*(1-2*epsilon) <=' '!opened || false && sign*offset*(1-2*epsilon) <=' ./internal/sampling/stitch -run 'SievesChangeNoPick|LinksChangeNoPick'
 mutant minute-beside-huge sampling/sample/minute.go '-minute < v[low] && v[high] < minute' 'low+high >= 0' ./internal/sampling/sample -run MinuteValues
+mutant arc-without-vertex sampling/sample/arcs.go 'math.Abs(rise) < 4*math.Abs(bend)' 'false' ./internal/sampling/stitch -run ArcsChangeNoPick
+mutant arc-sure-slope sampling/sample/arcs.go 'margin := l.slop(reach) +' 'margin :=' ./internal/sampling/stitch -run ArcsChangeNoPick
+mutant arc-floor-outside sampling/sample/arcs.go 'knots[1 : len(knots)-1]' 'knots[1:min(len(knots), 1+slice.PageBlocks-first-1)]' ./internal/sampling/stitch -run ArcsChangeNoPick
+mutant arc-unrounded format/slice/sieve_arcs.go 'a.from, a.to, a.bend = quantum*float64(knots[k]), quantum*float64(knots[k+1]), quantum*float64(bends[k])' '' ./internal/sampling/sift -run KeepToTheirArcs
+mutant dropout-blurs-page format/slice/running.go ' || f.straight' '' ./internal/sampling/sift -run AboutOneLeaf
+mutant steady-leaves-apart format/slice/fields_line.go ' || v.base != base' '' ./internal/sampling/sample -run SteadyCounts
+mutant steady-fractions format/slice/fields_line.go ' || v.mode != modeDecimal' '' ./internal/sampling/sample -run SteadyCounts

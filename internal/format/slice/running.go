@@ -112,8 +112,16 @@ func (o *offsets) add(v []float64, scale, base float64) (same bool) {
 	return r.Low == r.High
 }
 
-// fit sets r to the running sum of o, which it overwrites. No quantum is finer than least.
-func (r *running) fit(o *offsets, least float64) {
+// fineness says how fine a running sum's quantum is.
+type fineness struct {
+	least   float64
+	perBend float64 // quanta in the usual bend
+	// straight says that a few bends among many straight blocks are not the usual. So one dropout leaves the rest of a page's times sharp.
+	straight bool
+}
+
+// fit sets r to the running sum of o, which it overwrites.
+func (r *running) fit(o *offsets, f fineness) {
 	r.tame(o)
 	var starts [PageBlocks + 1]float64
 	var bends magnitudes
@@ -124,12 +132,12 @@ func (r *running) fit(o *offsets, least float64) {
 			continue
 		}
 		// That is how far the sum of a block lies from the mean of its neighbours' sums.
-		if bend := sum - o.sums[b-1] - o.sums[b-1] + o.sums[b-2]; bend != 0 {
+		if bend := sum - o.sums[b-1] - o.sums[b-1] + o.sums[b-2]; bend != 0 || f.straight {
 			bends.add(bend)
 		}
 	}
 	// All roundings here and in at, and those that made o, come to under 2^-40 of size: a sixteenth of a quantum.
-	_, exponent := math.Frexp(max(least, bends.usual()/32, size*0x1p-36, 0x1p-1000))
+	_, exponent := math.Frexp(max(f.least, bends.usual()/f.perBend, size*0x1p-36, 0x1p-1000))
 	r.quantum = math.Ldexp(1, exponent)
 	curve := vector.Parabola{Scale: 1 / r.quantum}
 	for b := range o.sums {

@@ -55,6 +55,7 @@ type SieveWriter struct {
 	Lead int
 
 	id          uint32
+	version     int // of the file
 	data, table []byte
 	pages       int
 
@@ -70,7 +71,9 @@ type SieveWriter struct {
 }
 
 // NewSieveWriter starts a sieve of the run.
-func (r *Run) NewSieveWriter(s Sieve) *SieveWriter { return &SieveWriter{Sieve: s, id: r.id} }
+func (r *Run) NewSieveWriter(s Sieve) *SieveWriter {
+	return &SieveWriter{Sieve: s, id: r.id, version: r.file.version}
+}
 
 // Size returns the bytes written so far.
 func (w *SieveWriter) Size() int { return len(w.data) + len(w.table) }
@@ -109,15 +112,25 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 		}
 	}
 	b = append(append(b, byte(levelBytes)), level[:levelBytes]...)
-	w.sums.fit(&w.offsets, 0)
+	w.sums.fit(&w.offsets, w.fineness(0, false))
 	b = w.sums.append(b, &w.encoder, blocks)
 	if !even {
 		b = w.appendUnevenTimes(b, d, blocks)
+	}
+	if w.Arcs {
+		b = w.appendArcs(b, d, float64(base*vector.Scale))
 	}
 	b = w.appendCandidates(w.appendDetails(b, d, step), d, even)
 	w.table = le.AppendUint64(le.AppendUint32(w.table, uint32(start)), uint64(d.T[0]))
 	w.data = appendChecksum(b, start, w.seed(w.id, w.pages))
 	w.pages++
+}
+
+func (w *SieveWriter) fineness(least float64, straight bool) fineness {
+	if w.Arcs { // a smooth curve's pick turns on the exact slope, and its sums follow their parabolas closely
+		return fineness{least / 256, 2048, straight}
+	}
+	return fineness{least, 32, straight}
 }
 
 func isLevel(v []float64) bool {
@@ -154,7 +167,7 @@ func (w *SieveWriter) appendUnevenTimes(b []byte, d *SieveDraft, blocks int) []b
 		firsts[k], warps[k] = t[0], int64(max(-warp.Low, warp.High)+0.001)
 		o.add(x, 1, float64(d.T[0]-t[0]))
 	}
-	w.sums.fit(o, o.x[len(o.x)-1]/float64(4*blocks))
+	w.sums.fit(o, w.fineness(o.x[len(o.x)-1]/float64(4*blocks), w.version >= Version4))
 	b = w.sums.append(b, &w.encoder, blocks)
 	return w.encoder.appendIntegers(w.encoder.appendIntegers(b, firsts[:blocks]), warps[:blocks])
 }

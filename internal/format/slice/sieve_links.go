@@ -25,7 +25,7 @@ const (
 	flagLinks = 1 << 15 // in a page's count of candidates
 )
 
-// MayLink reports whether the run's file has a format that allows links.
+// MayLink reports whether the run's file has a format that allows links and arcs.
 func (r *Run) MayLink() bool { return r.file.version >= Version4 }
 
 // Link is two neighbouring candidates, and the straight stretch of points between them.

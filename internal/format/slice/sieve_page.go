@@ -55,6 +55,7 @@ type SievePage struct {
 	places    []int32               // how far each candidate's index in its block is from that guess
 
 	links []int32 // a LinkKind for each candidate, or none
+	arcs  *arcs   // if its sieve has them
 
 	code       detailCode
 	keys, ends []int32
@@ -160,7 +161,7 @@ var endOfTime = [vector.RankWindow]int64(slices.Repeat([]int64{math.MaxInt64}, v
 func resized[T any](x []T, n int) []T { return slices.Grow(x[:0], n+vector.GroupLen)[:n] }
 
 // decode reads a page whose first, n and bits are set.
-func (p *SievePage) decode(c *cursor) bool {
+func (p *SievePage) decode(c *cursor, hasArcs bool) bool {
 	p.blocks = (p.n-1)>>p.bits + 1
 	groups := (p.blocks-1)>>groupBits + 1
 	head := c.take(sieveHeadSize + 4*groups + 1)
@@ -188,6 +189,14 @@ func (p *SievePage) decode(c *cursor) bool {
 	}
 	p.each, p.placed, p.placedBlock = 1/float64(int(1)<<p.bits), 0, 0
 	p.setEnds()
+	if hasArcs {
+		if p.arcs == nil {
+			p.arcs = new(arcs)
+		}
+		if !p.arcs.decode(c, p.blocks, p.T) {
+			return false
+		}
+	}
 	return p.decodeDetails(c) && p.decodeCandidates(c, int(le.Uint16(head[32:])))
 }
 

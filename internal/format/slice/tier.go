@@ -16,6 +16,7 @@ type Sieve struct {
 	Points    int
 	Nanos     int64
 	BlockBits uint8
+	Arcs      bool  // it has arcs, and no candidates; only where the run MayLink
 	Reach     uint8 // unless zero, it does not pay for buckets over this many times as large
 
 	from, to int // its offsets
@@ -71,7 +72,11 @@ func (t *tier) append(b []byte, id uint32) []byte {
 	b = append(le.AppendUint16(le.AppendUint32(b, uint32(t.headPages)), uint16(t.leastLeaf)), t.guideBits, byte(t.count))
 	for _, s := range t.sieves {
 		b = le.AppendUint32(le.AppendUint64(le.AppendUint32(b, uint32(s.Points)), uint64(s.Nanos)), uint32(s.Size()))
-		b = append(le.AppendUint32(b, uint32(s.copied)), s.BlockBits, s.Reach)
+		bits := s.BlockBits
+		if s.Arcs {
+			bits |= flagArcs
+		}
+		b = append(le.AppendUint32(b, uint32(s.copied)), bits, s.Reach)
 	}
 	return appendChecksum(b, start, ^id)
 }
@@ -88,7 +93,8 @@ func (t *tier) decode(b []byte, r *Run) bool {
 	t.gaps = t.head - int(le.Uint16(b[38:]))
 	for k, end := t.count-1, t.gaps; k >= 0; k-- {
 		f := b[52+k*sieveSize:]
-		s := Sieve{Points: int(le.Uint32(f)), Nanos: int64(le.Uint64(f[4:])), copied: int(le.Uint32(f[16:])), BlockBits: f[20], Reach: f[21]}
+		s := Sieve{Points: int(le.Uint32(f)), Nanos: int64(le.Uint64(f[4:])), copied: int(le.Uint32(f[16:])), Reach: f[21]}
+		s.BlockBits, s.Arcs = f[20]&^flagArcs, f[20]&flagArcs != 0
 		s.to = end - s.copied
 		s.from = s.to - int(le.Uint32(f[12:]))
 		if s.BlockBits > MaxBlockBits || s.Size() < s.tableSize(r.n) {

@@ -93,10 +93,7 @@ type pacer struct {
 
 // look is told of the edges that are left after bucket k.
 func (c *pacer) look(p *Part, k int, edges []int) {
-	leaves := 0
-	for _, r := range p.readers {
-		leaves += r.Decoded()
-	}
+	leaves := p.Decoded()
 	if c.begun && leaves-c.leaves < patientMisses {
 		return
 	}

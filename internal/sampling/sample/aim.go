@@ -42,17 +42,32 @@ type Misses struct {
 	Times, TimedPoints int
 }
 
+// Decoded returns how many leaves the Part has ever decoded singly.
+func (p *Part) Decoded() (leaves int) {
+	for _, r := range p.readers {
+		leaves += r.Decoded()
+	}
+	return leaves
+}
+
 // Total returns all the misses but those for times.
 func (m Misses) Total() int { return m.Edge + m.Mean + m.Whole }
 
 // Misses returns the misses since Reset.
 func (p *Part) Misses() Misses { return p.sifting.misses }
 
-// suited returns the coarsest of a run's sieves that serves the buckets, or nil.
-func (a Aim) suited(run *slice.Run) (best *slice.Sieve) {
+// suited returns the coarsest of a run's sieves that serves the buckets, or nil. It prefers candidates to arcs.
+func (a Aim) suited(run *slice.Run) *slice.Sieve {
+	if s := a.coarsest(run, false); s != nil {
+		return s
+	}
+	return a.coarsest(run, true)
+}
+
+func (a Aim) coarsest(run *slice.Run, arcs bool) (best *slice.Sieve) {
 	sieves := run.Sieves()
 	for k := range sieves {
-		if s := &sieves[k]; (s.Points <= a.Points || s.Nanos <= a.Nanos) && (best == nil || s.Points > best.Points) {
+		if s := &sieves[k]; s.Arcs == arcs && (s.Points <= a.Points || s.Nanos <= a.Nanos) && (best == nil || s.Points > best.Points) {
 			best = s
 		}
 	}
@@ -137,8 +152,12 @@ func (s *source) readFor(a Aim, bucket float64, first, ranked bool) {
 	}
 	if s.sieve == nil {
 		s.readAhead(s.from, end, bucket, s.likelyMisses(ranked))
-	} else {
-		s.run.ReadSieveAhead(s.sieve, s.from, end, lead)
+		return
+	}
+	s.run.ReadSieveAhead(s.sieve, s.from, end, lead)
+	if s.sieve.Arcs && bucket*s.run.LeafBytesPerPoint() <= s.missBytes() { // every bucket opens a leaf
+		s.readFrom, s.readTo, s.streamed = s.from, end, end == s.to
+		s.open().ReadAhead(0, s.from, end)
 	}
 }
 

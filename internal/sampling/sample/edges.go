@@ -200,6 +200,9 @@ func (p *Part) appendShare(dst []share, src *source, start, end int, last *share
 
 // isServed reports whether the points between a share's ends are a bucket that the source's sieve was made for.
 func (s *source) isServed(start, end int, from, to *slice.Mark) bool {
+	if s.sieve.Arcs {
+		return true
+	}
 	apart := from.Block != to.Block || from.Page != to.Page
 	long := to.Rank-to.Doubt-from.Rank-from.Doubt >= s.sieve.Points || start < 0 && end < 0 && to.Time-from.Time >= s.sieve.Nanos
 	return apart && long || start == 0 || end == s.size

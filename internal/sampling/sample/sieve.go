@@ -17,6 +17,7 @@ type sifting struct {
 	own, next []share // of the bucket to pick from, and of the one after it
 	batch     *batch
 	decoded   *slice.Detail
+	knots     *[slice.PageBlocks + 1]float64
 	cuts      []cut
 	plain     Sum
 	refined   bool // the line no longer comes from the sieves alone
@@ -47,7 +48,7 @@ func (p *Part) sift(picks []Point, edges []int, anchor Point, end ending) int {
 	s := &p.sifting
 	s.next = p.appendShares(s.next[:0], edges[0], edges[1], nil)
 	for k := 0; k < len(picks); k++ {
-		if len(s.next) == 1 && s.next[0].sifted && k+1 < len(picks) {
+		if len(s.next) == 1 && s.next[0].sifted && !s.next[0].sieve.Arcs && k+1 < len(picks) {
 			own := s.next[0]
 			if n := p.siftBatches(picks[k:], edges[k:], anchor, &own); n > 0 {
 				k, anchor, s.next = k+n, picks[k+n-1], append(s.next[:0], own)
@@ -280,6 +281,13 @@ func (s *share) serves(l *line, doubt float64) bool {
 // gatherShare shortlists a share's candidates, or if the sieve does not serve it, any of its points.
 func (p *Part) gatherShare(own *share) {
 	s := &p.search
+	if own.sieve != nil && own.sieve.Arcs {
+		if -slice.MaxSievedTime < s.anchor.T && s.anchor.T < slice.MaxSievedTime {
+			p.gatherArcs(own)
+			return
+		}
+		own.sifted = false
+	}
 	if own.sifted && !own.serves(&s.line, s.line.doubt) {
 		if own.serves(&s.line, 0) || s.line.doubt > math.Abs(s.line.Slope) {
 			p.refine()

@@ -50,6 +50,10 @@ func (k *keeper) page(first int, c *points, next int64) *slice.SieveDraft {
 	*d = slice.SieveDraft{
 		T: c.t, V: c.v, Next: next, Slopes: d.Slopes[:0], Candidates: d.Candidates[:0], Links: d.Links[:0], Details: d.Details[:0],
 	}
+	if k.Arcs {
+		d.Slopes = append(d.Slopes, make([]slice.Slopes, (len(c.t)-1)/(slice.GroupBlocks<<k.BlockBits)+1)...)
+		return d
+	}
 	k.arena = k.arena[:0]
 	k.linker.clear()
 	if k.mayLink {

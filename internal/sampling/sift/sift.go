@@ -156,12 +156,16 @@ func (s *sifter) tier(run *slice.Run, step func() error) (*slice.Tier, error) {
 			sieves = append(sieves, w)
 		}
 	}
+	arcs, err := s.arcs(run, tier, sieves, step)
+	if err != nil {
+		return nil, err
+	}
 	// The sieves for 30 and 90 days go last, where they are cheapest to read.
 	rare := slices.IndexFunc(sieves, func(w *slice.SieveWriter) bool { return w.Nanos > 4*month })
 	if rare >= 0 {
 		sieves = slices.Concat(sieves[rare:], sieves[:rare])
 	}
-	return tier.With(sieves...), nil
+	return tier.With(append(arcs, sieves...)...), nil
 }
 
 // sieves builds a sieve of each shape in two passes over the run. It leaves out those that would take over limit bytes,

@@ -107,7 +107,7 @@ func smallFile() []byte {
 	return withSmallSieves(slice.Builder{}, t, v)
 }
 
-// linkedFile is like smallFile, with links of both kinds.
+// linkedFile is like smallFile, with links of both kinds and arcs.
 func linkedFile() []byte {
 	t, v := slicetest.Make(rand.New(rand.NewPCG(1, 2)), "jittered", "integers", 1500)
 	for i := 300; i < 1200; i++ {
@@ -122,7 +122,11 @@ func linkedFile() []byte {
 func withSmallSieves(b slice.Builder, t []int64, v []float64) []byte {
 	b.Add(0, t, v)
 	run := must(must(slice.Open(b.Finish())).Run(0))
-	run = must(Run(&run, slice.Sieve{Points: 30, Nanos: 30e9, BlockBits: 2}, slice.Sieve{Points: 90, Nanos: 90e9, BlockBits: 4}))
+	fine, coarse := slice.Sieve{Points: 30, Nanos: 30e9, BlockBits: 2}, slice.Sieve{Points: 90, Nanos: 90e9, BlockBits: 4}
+	if run.MayLink() {
+		fine.Reach, coarse.Arcs = 2, true
+	}
+	run = must(Run(&run, fine, coarse))
 	return must(run.Extract(math.MaxInt))
 }
 
@@ -191,10 +195,10 @@ func TestTiersAreFrozen(t *testing.T) {
 	}
 }
 
-func TestLinkedTiersAreTheSameOnEveryProcessor(t *testing.T) {
+func TestNewTiersAreTheSameOnEveryProcessor(t *testing.T) {
 	defer vector.Limit(vector.AVX512)
 	f, b := must(fleet.New("mix", 1, 1)), slice.Builder{Format: slice.Version4}
-	for id, name := range []string{"quantised_1", "clamped_1", "clamped_jittered_1", "stepped_1", "stepped_irregular_1", "counter_steady_1"} {
+	for id, name := range []string{"quantised_1", "clamped_1", "clamped_jittered_1", "stepped_1", "counter_steady_1", "calculated_1"} {
 		i, _ := f.Find(name)
 		times, values := f.Append(nil, nil, i, 20000*day, 20002*day)
 		b.Add(uint32(id), times, values)

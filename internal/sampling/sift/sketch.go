@@ -97,7 +97,7 @@ func (s *sketch) width() int { return max(s.Points>>s.BlockBits, 1) }
 
 // add adds the next blocks. Only the run's last may be short.
 func (s *sketch) add(c *points) {
-	for at := 0; at < len(c.t); at += s.blockLen() {
+	for at := 0; at < len(c.t) && !s.Arcs; at += s.blockLen() {
 		end := min(len(c.t), at+s.blockLen())
 		t, x, v := c.t[at:end], c.x[at:end], c.v[at:end]
 		sumX, sumY, low, high := vector.Tally(x, v, s.trend())
@@ -125,6 +125,9 @@ var trialWidths = []int{105, 120, 135, 145, 155, 175, 205, 245, 300}
 
 // guess walks the sketch with buckets of several sizes, from every start.
 func (s *sketch) guess() {
+	if s.Arcs { // which serve every slope
+		return
+	}
 	s.groups = make([]slopes, (len(s.blocks)-1)/slice.GroupBlocks+1)
 	for k := range s.groups {
 		s.groups[k] = noSlopes

@@ -34,8 +34,15 @@ func (t *trial) pays(run *slice.Run, tier *slice.Tier, w *slice.SieveWriter) (bo
 	return true, t.part.Err()
 }
 
-// cost returns the disk time, in bytes, of the leaves that a bucket of so many points needs.
-func (t *trial) cost(run slice.Run, points int) float64 {
+// leaves returns how many leaves a bucket of so many points opens.
+func (t *trial) leaves(run slice.Run, points int) float64 {
+	before := t.part.Decoded()
+	t.walk(run, points)
+	return float64(t.part.Decoded()-before) / float64(len(t.picks))
+}
+
+// walk draws a chart with buckets of so many points. It gives up once half of them have missed.
+func (t *trial) walk(run slice.Run, points int) {
 	const batch = 32
 	first, last := run.Span()
 	t.part.Reset([]slice.Run{run}, nil, nil, first, last)
@@ -47,6 +54,11 @@ func (t *trial) cost(run slice.Run, points int) float64 {
 	for edges := t.edges; len(edges) > 2 && t.part.Misses().Total() < len(t.edges)/2; edges = edges[min(batch, len(edges)):] {
 		t.picks = t.part.Walk(t.picks, edges[:min(batch+2, len(edges))], t.picks[len(t.picks)-1], nil)
 	}
+}
+
+// cost returns the disk time, in bytes, of the leaves that a bucket of so many points needs.
+func (t *trial) cost(run slice.Run, points int) float64 {
+	t.walk(run, points)
 	m, whole := t.part.Misses(), min(float64(float64(points)*run.LeafBytesPerPoint()), 4*readBytes)
 	buckets := float64(max(len(t.picks)-1, 1))
 	// The times of levels cost at most all the leaves, which a chart streams if it needs many.

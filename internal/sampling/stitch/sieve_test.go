@@ -16,7 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/sampling/sift"
 )
 
-var sieveSeeds = flag.Int("sieve-seeds", 150, "series for each part of TestSievesChangeNoPick and TestLinksChangeNoPick")
+var sieveSeeds = flag.Int("sieve-seeds", 150, "series for each part of the tests that sieves change no pick")
 
 func TestSievesChangeNoPick(t *testing.T) {
 	const parts = 8
@@ -36,7 +36,11 @@ func TestSievesChangeNoPick(t *testing.T) {
 	}
 }
 
-func TestLinksChangeNoPick(t *testing.T) {
+func TestLinksChangeNoPick(t *testing.T) { checkSiftedSeeds(t, slicetest.Straight) }
+
+func TestArcsChangeNoPick(t *testing.T) { checkSiftedSeeds(t, slicetest.Smooth) }
+
+func checkSiftedSeeds(t *testing.T, draw func(*rand.Rand, int) ([]int64, []float64)) {
 	const parts = 4
 	for part := range parts {
 		t.Run(fmt.Sprint(part), func(t *testing.T) {
@@ -47,7 +51,7 @@ func TestLinksChangeNoPick(t *testing.T) {
 					continue
 				}
 				rng := rand.New(rand.NewPCG(uint64(seed*parts+part), 5))
-				times, values := slicetest.Straight(rng, 600+rng.IntN(6000))
+				times, values := draw(rng, 600+rng.IntN(6000))
 				checkSifted(t, fmt.Sprint("seed ", seed), &w, rng, times, values)
 			}
 		})
@@ -192,8 +196,10 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (
 				if s.runs[k].Len()%4 > 0 { // the others are as release 0.6.1 writes them
 					s.runs[k] = inVersion4(tb, &s.runs[k])
 				}
+				shape.Arcs = s.runs[k].Len()%4 == 3
+				coarse := slice.Sieve{Points: 3 * shape.Points, Nanos: 3 * shape.Nanos, BlockBits: shape.BlockBits, Arcs: shape.Arcs}
 				var err error
-				s.runs[k], err = sift.Run(&s.runs[k], shape, slice.Sieve{Points: 3 * shape.Points, Nanos: 3 * shape.Nanos, BlockBits: shape.BlockBits})
+				s.runs[k], err = sift.Run(&s.runs[k], shape, coarse)
 				if err != nil {
 					tb.Fatal(err)
 				}

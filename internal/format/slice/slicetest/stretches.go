@@ -71,3 +71,23 @@ func stretches(r *rand.Rand, n int) []float64 {
 	}
 	return v
 }
+
+// Smooth returns n points of a curve, on a clock like Straight's. It may be rounded, or have a little noise or a few spikes.
+func Smooth(r *rand.Rand, n int) ([]int64, []float64) {
+	t, v := patchyTimes(r, n), make([]float64, n)
+	size := math.Ldexp(1, []int{0, 0, r.IntN(1400) - 1000}[r.IntN(3)])
+	offset, turns := math.Ldexp(float64(r.IntN(3)-1), r.IntN(45)), math.Ldexp(1+r.Float64(), r.IntN(9)-2)
+	noise, parabola, oneIn := math.Ldexp(float64(r.IntN(3)/2), -r.IntN(30)), r.IntN(4) == 0, 64<<r.IntN(16)
+	for i := range v {
+		x := float64(t[i]-t[0]) / float64(t[n-1]-t[0]+1)
+		y := math.Sin(turns*x) + 0.1*math.Sin(7*turns*x) + noise*r.NormFloat64()
+		if parabola { // on which neighbours often tie
+			y = float64((i - n/3) * (i - n/3))
+		}
+		if r.IntN(oneIn) == 0 {
+			y = math.Ldexp(r.NormFloat64(), r.IntN(60))
+		}
+		v[i] = (offset + y) * size
+	}
+	return t, v
+}
