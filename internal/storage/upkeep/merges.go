@@ -10,10 +10,9 @@ import (
 // Only the window of the present has shorter periods than itself. Any other is being loaded, and would pass through
 // them all within moments.
 const (
-	openGain    = 8    // while points still come for the period; it bounds the runs of dense series and of backfills
-	presentGain = 16   // the same for the whole window of the present, whose 14 long periods must not reach it
-	passedGain  = 2    // once they have moved on, so that all its layers merge, but not again for a few late points
-	quietGain   = 1.25 // for a whole window that has gone quiet
+	openGain   = 8    // while points still come for the period; it bounds the runs of dense series and of backfills
+	passedGain = 2    // once they have moved on, so that all its layers merge, but not again for a few late points
+	quietGain  = 1.25 // for a whole window that has gone quiet
 )
 
 // blockFiles is how many full files a job takes, or twice as many if that saves cutting one. With tiers they take a minute.
@@ -23,29 +22,32 @@ func (p policy) blockPoints() int64 { return blockFiles * p.filePoints }
 
 // planMerge returns the next job for some layers, or nil. It depends on nothing else, so any leader goes on where another stopped.
 func (p policy) planMerge(layers []*layer, byClock bool) *task {
-	switch {
-	case p.quiet:
-		if t := p.mergeWithin(layers, stackOf, quietGain); t != nil {
-			return t
-		}
-		// Small files are joined even if they share no series.
-		if small := longestStretch(smallLayers(layers, p.filePoints), quietGain); small != nil {
-			return &task{kind: merge, files: filesOf(small), tiers: true}
-		}
-		return nil
-	case !byClock:
-		return p.mergeWithin(layers, stackOf, openGain)
+	if p.quiet {
+		return p.planQuiet(layers)
 	}
-	for _, of := range p.clock.periods(filesOf(layers)) {
-		order, gain := stackOf, float64(openGain)
-		if of.passed {
-			order, gain = byLastPoint, passedGain
-		}
-		if t := p.mergeWithin(of.layers, order, gain); t != nil {
-			return t
+	if byClock {
+		for _, of := range p.clock.periods(filesOf(layers)) {
+			order, gain := stackOf, float64(openGain)
+			if of.passed {
+				order, gain = byLastPoint, passedGain
+			}
+			if t := p.mergeWithin(of.layers, order, gain); t != nil {
+				return t
+			}
 		}
 	}
-	return p.mergeWithin(layers, stackOf, presentGain)
+	return p.mergeWithin(layers, stackOf, openGain)
+}
+
+func (p policy) planQuiet(layers []*layer) *task {
+	if t := p.mergeWithin(layers, stackOf, quietGain); t != nil {
+		return t
+	}
+	// Small files are joined even if they share no series.
+	if small := longestStretch(smallLayers(layers, p.filePoints), quietGain); small != nil {
+		return &task{kind: merge, files: filesOf(small), tiers: true}
+	}
+	return nil
 }
 
 func byLastPoint(layers []*layer) []*layer {
@@ -89,11 +91,11 @@ func (p policy) jobFor(layers []*layer, b block, blocks []block) *task {
 }
 
 // deservesTiers reports whether a merge's files will last long enough to pay for tiers, which take several times as
-// long as the rest. A backfill's are soon merged again, and so are those of the present until they span a long period.
+// long as the rest. A backfill's are soon merged again, and so are those of the present until they span half a long period.
 func (p policy) deservesTiers(files []*file) bool {
 	first, last := files[0].First, files[0].Last
 	for _, f := range files {
 		first, last = min(first, f.First), max(last, f.Last)
 	}
-	return p.quiet || p.written && p.present && uint64(last-first) >= uint64(p.clock.lengths[0]/4*3)
+	return p.quiet || p.written && p.present && uint64(last-first) >= uint64(p.clock.lengths[0]/2)
 }

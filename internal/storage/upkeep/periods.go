@@ -7,9 +7,9 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// A window has 14 long periods, and each period has 6 of the next length. For a week that is 12 hours, 2 hours and
-// 20 minutes. journal/merges-by-the-clock.md has what other lengths cost.
-var periodParts = []int64{14, 6, 6}
+// A window has 4 long periods, and each period has 5 of the next length. For a week that is 42 hours, 8.4 hours,
+// 100 minutes and 20 minutes. journal/merges-by-the-clock.md has what other lengths cost.
+var periodParts = []int64{4, 5, 5, 5}
 
 // clock divides time into periods. Each group's periods begin at times of their own, so groups do not merge together.
 type clock struct {

@@ -100,7 +100,7 @@ func (s *Scheduler) plan(w *window) {
 		filePoints: int64(s.FilePoints), quiet: w.quiet && !waits, written: newest && !w.quiet, mayFinish: (w.quiet || newest) && !waits,
 		aged: s.aged, clock: clockOf(s.group, s.Layout().SliceNanos), upgrades: s.upgrades(files),
 	}
-	lately := s.Runtime.Wall().UnixNano() - p.clock.lengths[0]
+	lately := s.Runtime.Wall().UnixNano() - p.clock.lengths[1] // so that its last seals meet the clock too
 	p.present = w.id.First >= cluster.WindowOf(lately, s.Layout().SliceNanos)
 	w.plan(files, p)
 	for _, t := range w.waiting {
