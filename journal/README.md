@@ -156,6 +156,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | Entry | Decision |
 |---|---|
 | [debt](debt.md) | Refuse queries by the debt of work, not by the wait |
+| [deadlines](deadlines.md) | Turns by deadline, and what a burst waits for |
 | [one-rule](one-rule.md) | Refuse by a deadline, keep the queue short, and spare modest clients |
 | [usual-rate](usual-rate.md) | A gateway's usual writes pass its limit, since a slow cluster is not always an overloaded one |
 | [never-collapse](never-collapse.md) | The loops in which load made each request dearer |

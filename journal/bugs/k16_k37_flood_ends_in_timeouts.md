@@ -73,4 +73,5 @@ The rule: **silence is an outage only while a node's ping to itself is prompt, a
 | Before | 163 | 2,267 | 9 |
 | After | 0 | 6 | 0 |
 
+Of 300 fresh seeds, 50001 to 50300, none was over 6%. The worst had 22 late failures of 3,600, and 240 had none.
 It replaces none of the older rules, as those are for floods in which the gateway's own cores are free.
