@@ -12,7 +12,10 @@ import (
 // Replace is write.Client.Replace. It holds about so many bytes of points at a time.
 func (n *Node) Replace(ctx context.Context, r *chart.Replacement, stepBytes int64) (done chart.Replaced, err error) {
 	replace := func(_ cluster.Cut, after uint64) (err error) {
-		done, err = n.Writer.Replace(ctx, r, write.ReplaceOptions{StepBytes: stepBytes, ReadToken: n.Query.ReadToken, CheckBaton: n.Leaders.CheckBaton})
+		done, err = n.Writer.Replace(ctx, r, write.ReplaceOptions{
+			StepBytes: stepBytes, ReadToken: n.Query.ReadToken, CheckBaton: n.Leaders.CheckBaton,
+			Spool: write.Spool{FS: n.cfg.FS, Dir: n.cfg.Dir, Space: n.Space.Disk()},
+		})
 		if err == nil && !r.DryRun && r.Baton == 0 && (n.Leaders.WasPassed(after) || n.passedEarlierTry(r)) {
 			return leaders.ErrRenamedPast
 		}

@@ -34,6 +34,7 @@ const (
 type ReplaceOptions struct {
 	// StepBytes is about the most memory that its points take.
 	StepBytes int64
+	Spool     Spool
 	// ReadToken decodes the replacement's snapshot, if it has one.
 	ReadToken func(token string) (cut cluster.Cut, generation uint64, err error)
 	// CheckBaton fails if the replacement's baton has passed on. It is needed only if there is one.
@@ -52,7 +53,8 @@ type replacement struct {
 
 	builder   batch.Builder
 	groups    []staged
-	short     bool // all its points fit in one step
+	short     bool      // all its points fit in one step
+	spool     spoolFile // has them otherwise
 	spans     []state.Replaced
 	progress  map[series.Series]*progress
 	nameBytes int
@@ -71,8 +73,9 @@ type progress struct {
 // another error each device has its old points or its new ones.
 func (c *Client) Replace(ctx context.Context, asked *chart.Replacement, opts ReplaceOptions) (chart.Replaced, error) {
 	r := &replacement{
-		Client: c, Replacement: asked, ReplaceOptions: opts, progress: map[series.Series]*progress{},
+		Client: c, Replacement: asked, ReplaceOptions: opts, progress: map[series.Series]*progress{}, spool: spoolFile{Spool: opts.Spool},
 	}
+	defer r.spool.drop()
 	defer r.stopAwaiting()
 	defer func() { c.built.remove(r.id) }()
 	err := r.begin(ctx)
@@ -106,6 +109,7 @@ func (r *replacement) begin(ctx context.Context) (err error) {
 	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
 	defer cancel()
 	r.built.remove(r.id)
+	r.stepBytes.Store(0)
 	r.id = state.WriteID{High: r.cfg.Runtime.Rand(), Low: r.cfg.Runtime.Rand()}
 	if r.cut, err = r.cfg.Control.ReadCut(ctx); err != nil {
 		return err

@@ -22,7 +22,8 @@ import (
 type staged struct {
 	steps, tooOld int
 	steppedAt     time.Duration
-	parts         []batch.Part // if the replacement is short
+	parts         []sentPart
+	lost          bool // it has said so, and gets no more
 }
 
 func (r *replacement) header(group cluster.GroupID) home.WriteHeader {
@@ -73,7 +74,10 @@ func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
 	r.await(context.WithoutCancel(ctx))
 	now := r.cfg.Runtime.Now()
 	for _, part := range parts {
-		r.groups[part.Group].steppedAt = now
+		at := &r.groups[part.Group]
+		if at.steppedAt = now; part.Points > 0 {
+			at.parts = append(at.parts, r.keep(part))
+		}
 	}
 	for group, at := range r.groups {
 		if at.steps > 0 && now-at.steppedAt > home.StagedLife/4 {
@@ -86,7 +90,13 @@ func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
 		group, at := parts[i].Group, &r.groups[parts[i].Group]
 		req := &home.StageRequest{Header: r.header(group), Step: at.steps, Part: parts[i].Data}
 		req.Header.Points = parts[i].Points
+		if at.steps++; at.lost { // the step counts, so no entry can take the others for the whole
+			return nil
+		}
 		reply, err := route.Call(ctx, r.cfg.Router, group, home.StageMethod, req)
+		if at.lost = isStepsLost(err) && !r.spool.dropped; at.lost {
+			return nil
+		}
 		if err != nil {
 			return err
 		}
@@ -94,11 +104,22 @@ func (r *replacement) send(ctx context.Context, parts []batch.Part) error {
 			r.built.add(group, *reply.Built)
 			r.stepBytes.Add(int64(reply.Built.Msgsize()))
 		}
-		if at.steps, at.tooOld = at.steps+1, at.tooOld+reply.TooOld; r.short && parts[i].Points > 0 {
-			at.parts = append(at.parts, parts[i])
-		}
+		at.tooOld += reply.TooOld
 		return nil
 	})
+}
+
+// keep is for a part that is about to be sent.
+func (r *replacement) keep(part batch.Part) sentPart {
+	if r.short {
+		return sentPart{Part: part}
+	}
+	return r.spool.add(r.id.Low, part)
+}
+
+// isStepsLost also knows the error when it has come from another node.
+func isStepsLost(err error) bool {
+	return cluster.Is(err, cluster.Overloaded) && cluster.AsError(err).Message == cluster.AsError(home.ErrStepsLost).Message
 }
 
 // await tells the leaders that ask that the replacement goes on, until ctx ends, or its sender leaves or loses the baton.
@@ -120,24 +141,23 @@ func (r *replacement) stopAwaiting() {
 	r.awaited.remove([]*parcel{p})
 }
 
-// finish commits the spans. A short replacement begins again in the groups that have lost its steps.
+// leastTries is how often a replacement may begin, however long each try takes. A growing cluster splits its groups in turn.
+const leastTries = 8
+
+// finish commits the spans, and begins again in the groups that have lost their steps.
 func (r *replacement) finish(ctx context.Context) error {
-	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
-	defer cancel()
-	for {
+	began := r.cfg.Runtime.Now()
+	for try := 1; ; try++ {
 		lost, err := r.commit(ctx)
 		switch {
 		case err != nil || len(r.spans) == 0:
 			return err
-		case !r.short:
+		case r.spool.dropped || try >= leastTries && r.cfg.Runtime.Now()-began > replaceCallTime:
 			return home.ErrStepsLost
 		}
 		err = r.begin(ctx)
 		for i := 0; i < len(lost) && err == nil; i++ {
-			var parts []batch.Part
-			if parts, err = r.divide(lost[i : i+1]); err == nil {
-				err = r.send(ctx, parts)
-			}
+			err = r.sendAgain(ctx, lost[i])
 		}
 		if err != nil {
 			return err
@@ -145,11 +165,27 @@ func (r *replacement) finish(ctx context.Context) error {
 	}
 }
 
+func (r *replacement) sendAgain(ctx context.Context, sent sentPart) error {
+	part, err := r.spool.load(sent)
+	if err != nil {
+		return err
+	}
+	parts, err := r.divide([]batch.Part{part})
+	if err != nil {
+		return err
+	}
+	return r.send(ctx, parts)
+}
+
 // commit leaves the spans of the groups that have lost their steps, and returns their parts.
-func (r *replacement) commit(ctx context.Context) (lost []batch.Part, _ error) {
-	var empty []batch.Part // an entry applies only once because it closes its jobs, so each needs one
+func (r *replacement) commit(ctx context.Context) (lost []sentPart, _ error) {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, replaceCallTime)
+	defer cancel()
+	// An entry applies only once because it closes its jobs, so each needs one. A long replacement also finds out so which
+	// groups have lost its steps: after a call that may have used them, it could be too old for their leaders to tell.
+	var empty []batch.Part
 	for _, req := range r.requests() {
-		if req.Steps == 0 && !r.DryRun {
+		if (req.Steps == 0 || !r.short) && !r.DryRun {
 			empty = append(empty, batch.Part{Group: req.Header.Group})
 		}
 	}
@@ -163,15 +199,21 @@ func (r *replacement) commit(ctx context.Context) (lost []batch.Part, _ error) {
 	replies := make([]*home.ReplaceReply, len(requests))
 	err := sched.Each(r.cfg.Runtime, len(requests), len(requests), func(i int) (err error) {
 		replies[i], err = route.Call(ctx, r.cfg.Router, requests[i].Header.Group, home.ReplaceMethod, requests[i])
+		if r.groups[requests[i].Header.Group].lost && isStepsLost(err) {
+			replies[i], err = &home.ReplaceReply{Lost: true}, nil
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	positions := make([]cluster.Position, len(replies))
+	var positions []cluster.Position
 	r.spans = nil
 	for i, reply := range replies {
-		positions[i], r.result.OldSeries, r.result.OldPoints = reply.Position, r.result.OldSeries+reply.Series, r.result.OldPoints+reply.Points
+		if reply.Position != (cluster.Position{}) {
+			positions = append(positions, reply.Position)
+		}
+		r.result.OldSeries, r.result.OldPoints = r.result.OldSeries+reply.Series, r.result.OldPoints+reply.Points
 		switch at := &r.groups[requests[i].Header.Group]; {
 		case reply.Changed:
 			err = chart.ErrChanged

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
@@ -147,17 +147,30 @@ func TestStepsThatNoLeaderAndNoGatewayKnowsHoldUpNoStart(t *testing.T) {
 
 func TestALongReplacementOutlastsASplit(t *testing.T) {
 	t.Parallel()
-	var outcome error
-	result := stallReplacement(1, func(s *stalledReplacement) {
-		s.announceSplit(s.gateway)
-		s.Await(recoveryLimit, s.hasGroups(2))
-		s.wait()
-		if outcome = s.err; outcome != nil {
-			s.wantValues(1)
-		}
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return stallReplacement(seed, func(s *stalledReplacement) {
+			if seed%2 == 0 { // during its last step or its entry
+				s.Sleep(home.StagedLife*3/4 - s.World.Between(0, 200*time.Millisecond))
+			}
+			s.announceSplit(s.gateway)
+			s.Await(recoveryLimit, s.hasGroups(2))
+			s.wait()
+			s.Must(s.err)
+			s.wantValues(2)
+		})
 	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "split_fails_long_replacement", outcome, `.*a group changed its leader, its devices .*`)
+}
+
+func TestALongReplacementOutlastsAMoveOfItsDevices(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return stallReplacement(seed, func(s *stalledReplacement) {
+			s.announceSplit(s.gateway)
+			s.Await(recoveryLimit, s.hasGroups(2))
+			s.moveAllTo(cluster.GroupID(seed % 2))
+			s.wait()
+			s.Must(s.err)
+			s.wantValues(2)
+		})
+	})
 }
