@@ -192,6 +192,27 @@ func TestSharedTimesComeBack(t *testing.T) {
 	}
 }
 
+// A run that has missed a row reads each block along the line of the one before, which may lie far from it.
+func TestAClockMayJumpOrChangePaceBetweenBlocks(t *testing.T) {
+	for seed := range uint64(50) {
+		r := rand.New(rand.NewPCG(seed, 3))
+		fields := device(r, "nanojitter", 2, 30*LeafLen)
+		var late, slower int64
+		for i := range fields[0].t {
+			if i%LeafLen == 0 && r.IntN(3) == 0 {
+				late, slower = late+r.Int64N(1<<r.IntN(34)), r.Int64N(1<<r.IntN(26))
+			}
+			late += slower
+			fields[0].t[i] += late
+		}
+		missed := r.IntN(LeafLen)
+		fields[1] = fields[1].keep(func(i int) bool { return i > missed })
+		if sharing, err := checkFile(r, fileOf(Version4, fields), fields); err != nil || sharing != 2 {
+			t.Fatalf("seed %d: %d runs share: %v", seed, sharing, err)
+		}
+	}
+}
+
 func TestARunThatIsCopiedOutStandsAlone(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	fields := device(r, "nanojitter", 3, 20000)

@@ -1,0 +1,28 @@
+package upkeep
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+func TestOnlySlicesThatMayGainAreOutdated(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		ref             cluster.FileRef
+		points, longest int64
+		want            bool
+	}{
+		{"jittered lines", cluster.FileRef{Size: 4e6}, 1e6, 1000, true},
+		{"long flat runs", cluster.FileRef{Size: 1e5}, 1e6, 1e5, true},
+		{"short flat runs", cluster.FileRef{Size: 1e5}, 1e6, 1000, false},
+		{"a few points each", cluster.FileRef{Size: 2e7}, 1e6, 7, false},
+		{"rewritten", cluster.FileRef{Size: 4e6, Format: 4}, 1e6, 1e5, false},
+		{"offloaded", cluster.FileRef{Size: 4e6, Object: &cluster.Object{Store: 1}}, 1e6, 1e5, false},
+	} {
+		if got := outdated(&state.FileInfo{Ref: &c.ref, Live: true, Points: c.points, LongestRun: c.longest}); got != c.want {
+			t.Errorf("%s: got %v", c.name, got)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+# Store a device's times once
+
+**Stands, and misses two targets.** Lines take half the bytes, and not a third. A cold chart of one sensor takes about half as many reads again.
+
+## The problem
+
+A device's line has 60 fields and one timestamp, and each field's run stored that timestamp. Jitter of 20 ms in nanoseconds costs 3.1 bytes a point, against 0.8 for the value.
+
+## The rule
+
+A leaf names rows of an earlier run's times if those are costly and nearly the same as its own. [slice-format.md](../docs/internals/slice-format.md#clocks) has the bytes.
+
+The writer sees one run at a time. It writes the first with its own times, and only remembers where they are. A later run probes them, and if it finds its own there, they become a clock.
+When the file ends, the first run is moved onto the clock too, by copying bytes. So nothing is coded twice, and a file in which nothing is shared is as it was.
+
+## Bytes
+
+For one copy, without the grid's levels, by `go run -C experiments ./atrest`. Files end after 16 million points, so a week of `lines` has a clock for each 22 runs.
+
+| Bytes a point | Version 2 | Version 4 |
+|---|---|---|
+| `lines`, a week, with tiers | 5.79 | **2.91** |
+| The same without tiers | 4.54 | 1.64 |
+| With tiers, and each field lacks one point in 100 | 6.34 | 3.14 |
+| A seal of 200 s | 4.21 | 1.24 |
+| `wide`, `jitter`, `uneven`, two days with tiers | 1.41, 4.80, 3.38 | The same |
+| `scada`, `mixed` | 1.64, 3.55 | 1.63, 3.53 |
+
+Of the 2.91, values are about 0.83, the clocks 0.17, the leaves' rows 0.07, the first leaves' own times 0.06, the pyramid 0.52 and the tiers 1.26.
+
+Writing `lines` takes 35 ns a point against 47, and a seal of them 20 against 30. A seal of 200-point runs that each have their own jitter takes 12% longer, for the search. Those are the quickest of three or more in turn, on a busy machine.
+
+## A chart of one sensor
+
+By `go run -C experiments ./cold -series lines/value_1,lines/value_2 -days 0.0417,1,7,30,90`, with `-format 2` and with `-shared 0`. The counts repeat exactly.
+
+| | Hour | Day | 7 days | 30 days | 90 days |
+|---|---|---|---|---|---|
+| KB, own times; shared | 29; 36 | 448; 464 | 1,067; 1,163 | 1,270; 1,318 | 2,096; 2,202 |
+| Reads | 2.4; 3.6 | 3.2; 4.7 | 25; 41 | 15; 21 | 31; 45 |
+| Reads that are waited for in turn | 2.1; 2.3 | 2.6; 2.6 | 19; 19 | 5.4; 5.4 | 6.1; 6.1 |
+| Warm ns a bucket, own times, three runs | 38–51 | 181–196 | 483–595 | 627–773 | 639–905 |
+| Shared | 42–50 | 198–219 | 485–573 | 536–697 | 690–843 |
+| Shared, after a missed row (`-shared 100`) | 47–52 | 230–243 | 523–580 | 647–710 | 803–922 |
+
+A sensor's values and its device's times cannot lie in one place, so each stretch of leaves is two reads. They are begun together, from a guess in proportion to the leaf's number, so the waits are as before.
+Warm, only a day's chart is clearly dearer: by a tenth, or a quarter after a missed row. Twenty fields of one device read under 0.4 of the bytes, as the cache has the clock after the first.
+
+It is kept because the cache and the disk hold twice as much history, and seals and merges write a half to a third as much. If cold dashboards of one field across many devices come to matter more, raise the least size that is shared.
+
+## What each step gained
+
+| Step | Gain |
+|---|---|
+| A run's first 48th keeps its own times | By count: a long chart reads each run's first leaves with its sieve, and would need a second read for each run. It costs 0.06 bytes a point |
+| Shifted leaves stay in 32-bit fields, on the line of the block before | After a missed row, a day's chart went from 2.3 times the CPU to 1.8 |
+| The second block is kept for the next leaf | From 1.8 to 1.25 |
+| A clock is made only when a probe finds a follower | Seals that share nothing went from 43% slower to 12% |
+| A leader moves onto just the blocks that are used, and only runs that share have a record | It first moved whole or not at all, and every entry was 17 bytes wider. Of 300 random files 8 were over 5% larger than in version 2, and one by 27%. The two were mended together |
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Summaries that name points by row | The only way to 2.0. The same values on an even clock take 1.41, so it would be about 1.7. But each of a chart's 1,500 picks would need its block, in 30 MB of clock for 90 days. That is an estimate, and was not tried |
+| Candidates' times as ticks and jitter | They take 39 bits each and 0.54 bytes a point. By count, 31 bits would save 4% of the file, for a slower page |
+| A cache of decoded blocks for a dashboard | A block is decoded for each field that reads it. That is the work that its own column took, and by estimate no more than a copy of 2 KB from a shared cache |
+| A clock that is the union of its runs' times | It needs two passes. With one point in 100 missing from each field, extras and skips cost 0.14 bytes a point |
+
+A wrong guess: that any run with many times of its own should lead a new clock. Fields that each have another outage would then take turns, and share nothing.
