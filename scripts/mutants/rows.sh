@@ -2,7 +2,7 @@
 # Rows of devices, the sets of a file's times, and loans between heads.
 rows=(./internal/storage/state -run 'Row|PlainModel')
 lists=(./internal/storage/head -run Rows)
-mutant rows-version storage/state/rowlog.go '!sh.makesRows || ' '' "${rows[@]}"
+mutant rows-version storage/state/rowlog.go 'sh.codes && ' '' "${rows[@]}"
 mutant rows-repeats storage/state/rowlog.go 'col.Repeats || ' '' "${rows[@]}"
 mutant rows-sealed storage/state/rows.go 'sv.judgesAny(ordinal, ordinal+uint32(st.points)) ||' '' "${rows[@]}"
 mutant rows-stored storage/state/rows.go 'len(s.stored) > 0 ||' '' "${rows[@]}"
@@ -12,7 +12,7 @@ mutant rows-places storage/state/write.go 'w.Rows || ' '!w.Rows && ' "${rows[@]}
 mutant rows-dissolved storage/state/rows.go '!d.roster.rows.Empty()' 'false' "${rows[@]}"
 mutant rows-reference-erased storage/head/reference.go 'return ref.erased == nil' 'return true' "${rows[@]}"
 mutant rows-one-reference storage/head/rows.go 'rs.renewed == index' 'false' "${rows[@]}"
-mutant rows-by-name storage/state/rowlog.go 'bytes.Compare(col.Name, sh.name) <= 0' 'bytes.Equal(col.Name, sh.name)' "${rows[@]}"
+mutant rows-by-name storage/state/rowlog.go 'bytes.Compare(name, sh.name) > 0' '!bytes.Equal(name, sh.name)' "${rows[@]}"
 mutant rows-line-by-name storage/state/rowlines.go 'bytes.Compare(before, name) >= 0' 'bytes.Equal(before, name)' "${rows[@]}"
 mutant rows-line-sealed storage/state/late.go ' && !probed' '' "${rows[@]}"
 mutant rows-line-shelved storage/state/late.go ' && !cold' '' "${rows[@]}"

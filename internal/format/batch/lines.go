@@ -120,6 +120,25 @@ func (r *Reader) openList() {
 	}
 }
 
+// SharesTimes reports whether the device's later columns have the times of the column at hand, which are under a block.
+func (r *Reader) SharesTimes() bool {
+	if r.atList() {
+		return true
+	}
+	for rest := r.rest; len(rest) > 0; {
+		tag, tagSize := binary.Uvarint(rest)
+		if tagSize <= 0 || tag&(flagDevice|flagTimes) != 0 {
+			return tag&flagDevice != 0
+		}
+		size := packed.ValuesSize(rest[tagSize:], len(r.T))
+		if size == 0 {
+			return false
+		}
+		rest = rest[tagSize+size:]
+	}
+	return true
+}
+
 // Field is one of a line's columns in a Part.
 type Field struct {
 	NameIndex uint32

@@ -10,15 +10,13 @@ import (
 )
 
 const (
-	// A row needs so many fragments, and one for so many of its places, or its directory would outweigh them.
-	leastFragments, placesPerFragment = 8, 4
 	// A point takes under 256 bits, so a directory holds the sizes of so many.
 	surelyListed = packed.MaxTotal / 256
 	// About one row in so many brings a new reference, as values drift away from the old one.
 	renewEvery = 24
 )
 
-// Coder makes rows. Its zero value is ready.
+// Coder makes coded rows. Its zero value is ready.
 type Coder struct {
 	span
 	order     []uint16 // the places, as they were added
@@ -144,7 +142,7 @@ func (c *Coder) Each(f func(place int, as series.Type, t []int64, v []float64), 
 // Row codes the fragments for a device's rows, which it only reads. It fails if they are better kept by their heads. The row
 // lasts until the next call. Devices with different salts renew their references at different times.
 func (c *Coder) Row(rs *Rows, salt uint32) (_ Row, ok bool) {
-	if len(c.order) < leastFragments || len(c.order)*placesPerFragment < len(c.columns) || uint64(c.last-c.first) >= maxSpan {
+	if !isDense(len(c.order), len(c.columns)) || uint64(c.last-c.first) >= maxSpan {
 		return Row{}, false
 	}
 	ref, e := rs.referenceAt(c.first), &c.expected

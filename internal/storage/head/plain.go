@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
-// Releases up to 0.6.1 logged plain rows. They are only read, and stored again as they came:
+// A plain row has the blocks that came in the write, after a directory:
 //
 //	row     | base, first, last i64 | size, places, n u16 | entry u16 × places | (block of times | block of values) × n |
 //	entry   | zero, or one more than the fragment's offset, doubled, plus one if it leaves out its times |
@@ -21,9 +23,11 @@ const (
 )
 
 // data returns a plain row from its entries on.
-func (r *Row) data() []byte { return r.memory()[plainHeaderBytes:] }
+func (r *Row) data() []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(r.start), plainHeaderBytes)), r.size)
+}
 
-func (r *Row) base() int64 { return int64(binary.LittleEndian.Uint64(r.memory())) }
+func (r *Row) base() int64 { return int64(binary.LittleEndian.Uint64(unsafe.Slice(r.start, 8))) }
 
 func (r *Row) entry(place int) int {
 	if place >= int(r.places) {
@@ -55,8 +59,11 @@ func (r *Row) plainCount(place int) int {
 }
 
 func (r *Row) readPlainCounts(counts []byte) {
-	for place := range counts {
-		counts[place] = byte(r.plainCount(place))
+	directory, body := r.data(), r.data()[entryBytes*int(r.places):]
+	for place := range counts { // whether one has a fragment is hard to predict, so nothing branches on it
+		entry := int(binary.LittleEndian.Uint16(directory[entryBytes*place:]))
+		present := -entry >> 16
+		counts[place] = byte(packed.Len(body[(entry>>1-1)&present&(entry&1-1):]) & present)
 	}
 }
 
@@ -67,6 +74,48 @@ func (r *Row) readPlain(place int, t []int64, v []float64) (n int) {
 	}
 	times, values := r.blocks(entry)
 	return packed.ReadPoints(t, v, times, values, r.base())
+}
+
+// readPlainRows is readFragments for plain rows.
+func readPlainRows(rows []Row, place int, upTo uint64, t []int64, v []float64, n int, ends []int32) (read int, _ []int32) {
+	room := min(len(t), len(v)) - packed.BlockLen
+	for i := range rows {
+		r := &rows[i]
+		if r.ref != nil || r.index > upTo || n > room {
+			return i, ends
+		}
+		entry := r.entry(place)
+		if entry == 0 {
+			continue
+		}
+		if times, values := r.blocks(entry); entry&1 != 0 && r.shared == 1 { // a field of the row's first line
+			t[n], v[n], n = r.base(), packed.LoneValue(values), n+1
+		} else {
+			n += packed.ReadPoints(t[n:], v[n:], times, values, r.base())
+		}
+		ends = append(ends, int32(n))
+	}
+	return len(rows), ends
+}
+
+// warmPlain is warm for rows that are mostly plain. A fragment takes two cache misses in turn, but those of different rows overlap.
+func warmPlain(rows []Row, place int) {
+	const usualFragment = 15
+	var buffer [2 * warmTogether]uintptr
+	for some := range slices.Chunk(rows, warmTogether) {
+		for i := range some {
+			start := uintptr(unsafe.Pointer(some[i].start))
+			buffer[2*i], buffer[2*i+1] = start, start+uintptr(plainHeaderBytes+entryBytes*place)
+		}
+		vector.Touch(buffer[:2*len(some)])
+		for i := range some {
+			if r := &some[i]; r.ref == nil {
+				at := uintptr(unsafe.Pointer(r.start)) + uintptr(plainHeaderBytes+entryBytes*int(r.places)+r.entry(place)>>1-1)
+				buffer[2*i], buffer[2*i+1] = at, at+usualFragment
+			}
+		}
+		vector.Touch(buffer[:2*len(some)])
+	}
 }
 
 // open reads the times of an entry's fragment, and returns the row from its values on.
@@ -107,8 +156,8 @@ func (r *Row) Fragments(buffer []Fragment) []Fragment {
 	return all
 }
 
-// appendPlain appends the row as ReadPlain takes it.
-func (r *Row) appendPlain(dst []byte) []byte {
+// AppendPlain appends the row as ReadPlain takes it.
+func (r *Row) AppendPlain(dst []byte) []byte {
 	const countAt = plainHeaderBytes - 2
 	dst = binary.LittleEndian.AppendUint16(append(dst, r.memory()[:countAt]...), r.fragments)
 	return append(dst, r.data()...)

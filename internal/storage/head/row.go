@@ -6,8 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
-// Row is the fragments that a device's series got in one write, by their places. It is coded against a reference,
-// unless it is a plain one from before cluster version 7.
+// Row is the fragments that a device's series got in one write, by their places. It is plain, or coded against a reference.
 type Row struct {
 	span
 	index                   uint64
@@ -23,6 +22,9 @@ const (
 
 	rowRecordBytes = 48 // what a row counts as, beside its own bytes
 )
+
+// isDense reports whether some fragments are worth a row. With fewer, its directory would outweigh them.
+func isDense(fragments, places int) bool { return fragments >= 8 && 4*fragments >= places }
 
 type span struct{ first, last int64 }
 

@@ -141,14 +141,14 @@ func warm(rows []Row, place int) {
 	if len(rows) == 0 {
 		return
 	}
-	const spread = 32 // half a cache line
-	var (
-		buffer [4 * warmTogether]uintptr
-		guess  = uintptr(place)
-	)
-	if middle := &rows[len(rows)/2]; middle.ref != nil {
-		guess = uintptr(middle.locate(place).bit / 8)
+	middle := &rows[len(rows)/2]
+	if middle.ref == nil {
+		warmPlain(rows, place)
+		return
 	}
+	const spread = 32 // half a cache line
+	var buffer [4 * warmTogether]uintptr
+	guess := uintptr(middle.locate(place).bit / 8)
 	for some := range slices.Chunk(rows, warmTogether) {
 		n, last := uint(0), (*reference)(nil)
 		for i := range some {
@@ -161,6 +161,7 @@ func warm(rows []Row, place int) {
 		}
 		vector.Touch(buffer[:n])
 	}
+	warmReferences(rows, place)
 }
 
 // warmReferences follows warm, and goes one pointer further.

@@ -1,7 +1,6 @@
 package head
 
 import (
-	"encoding/binary"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -24,7 +23,7 @@ type testDevice struct {
 	bytes int
 
 	unit  int64  // of the times in a write
-	coded uint64 // the first index whose row is not plain
+	coded uint64 // rows before this index are plain, and if it is not zero some later ones
 	lines bool   // most rows have one time
 	named int    // rows that brought no reference
 }
@@ -93,7 +92,7 @@ func (d *testDevice) write(index uint64, from, length int64) {
 		return
 	}
 	row, dense := d.coder.Row(&d.rows, 0)
-	if dense && index < d.coded {
+	if dense && (index < d.coded || d.coded > 0 && index%5 == 0) {
 		row = d.plainRow()
 	} else if dense {
 		row = d.throughTheLog(&row)
@@ -118,28 +117,18 @@ func (d *testDevice) throughTheLog(made *Row) Row {
 	return row
 }
 
-// plainRow returns the coder's fragments as release 0.6.1 logged them.
+// plainRow returns the coder's fragments as a plain row.
 func (d *testDevice) plainRow() Row {
-	le, c := binary.LittleEndian, &d.coder
-	entries, body := make([]byte, entryBytes*len(d.heads)), []byte(nil)
-	c.Each(func(place int, _ series.Type, t []int64, v []float64) {
-		entry := (len(body) + 1) << 1
-		if c.shared && len(body) > 0 {
-			entry |= 1
-		} else {
-			body = packed.AppendTimes(body, t, c.first)
-		}
-		le.PutUint16(entries[entryBytes*place:], uint16(entry))
-		body = packed.AppendValues(body, v)
+	var (
+		draft    Draft
+		previous []int64
+	)
+	d.coder.Each(func(place int, _ series.Type, t []int64, v []float64) {
+		draft.Add(place, t[0], t[len(t)-1], packed.AppendTimes(nil, t, 7), packed.AppendValues(nil, v), slices.Equal(t, previous))
+		previous = t
 	}, new(Block))
-	var data []byte
-	for _, t := range []int64{c.first, c.first, c.last} {
-		data = le.AppendUint64(data, uint64(t))
-	}
-	for _, n := range []int{len(entries) + len(body), len(d.heads), len(c.order)} {
-		data = le.AppendUint16(data, uint16(n))
-	}
-	row, _, _ := ReadPlain(slices.Concat(data, entries, body))
+	row, _ := draft.Finish()
+	row, _, _ = ReadPlain(row.AppendPlain(nil))
 	return row
 }
 

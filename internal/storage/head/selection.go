@@ -109,7 +109,6 @@ func (s *Selection) addRows(h *Head) (late bool) {
 	own := len(s.cameT)
 	if h.rows != s.warmed { // the series before has loaded them
 		warm(rows, reader.place)
-		warmReferences(rows, reader.place)
 	}
 	s.warmed = h.rows
 	for len(rows) > 0 {
@@ -136,6 +135,8 @@ func (s *Selection) addRow(reader *placeReader, rows []Row) (read int) {
 	switch together := r.ref != nil && !reader.absent && !s.indexed; {
 	case r.index > s.upTo:
 		return 1
+	case r.ref == nil && !s.indexed:
+		read, ends = readPlainRows(rows, reader.place, s.upTo, t, v, n, ends)
 	case together && r.shared == 0:
 		read, ends = reader.readFragments(rows, s.upTo, t, v, n, ends)
 	case together && r.shared == 1:

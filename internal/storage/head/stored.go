@@ -38,7 +38,7 @@ func (rs *Rows) Append(dst []byte) []byte {
 	record := buffer[:0]
 	for i := range rs.list {
 		if r := &rs.list[i]; r.ref == nil {
-			dst = r.appendPlain(binary.AppendUvarint(dst, r.index))
+			dst = r.AppendPlain(binary.AppendUvarint(dst, r.index))
 		} else {
 			record = sequence.Append(record[:0], r)
 			dst = appendSized(binary.AppendUvarint(append(dst, 0), r.index), record)

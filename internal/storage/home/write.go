@@ -22,6 +22,8 @@ const (
 	bulkWindowPoints = 1024
 	// bulkTries bounds how often files are built in vain because other writes keep landing between their points.
 	bulkTries = 2
+	// liveAge is that from which a point is history that is being loaded, and which few charts meet before its seal.
+	liveAge = 10 * time.Minute
 	// travelTime is how long after a tick nearly all parts have come that left their gateways on it.
 	travelTime = 6 * time.Millisecond
 	// clockError is about how far two nodes' estimates of a tick differ.
@@ -156,7 +158,7 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 
 func (r *replica) lookups(part []byte) (*state.Lookups, error) {
 	if r.svc.Control.Topology().Has(cluster.Version7) {
-		r.state.AllowRows()
+		r.state.CodeRows(r.svc.Runtime.Wall().Add(-liveAge).Truncate(time.Minute).UnixNano())
 	}
 	return r.state.Lookups(part, r.svc.times.files)
 }

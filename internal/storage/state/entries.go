@@ -71,7 +71,7 @@ type Write struct {
 	// Typed says that the leader has logged any Emptied that was due at Checked. The entry is then stale if another may
 	// have become due.
 	Typed bool
-	// Coded says that the rows are not plain ones. It needs cluster.Version7.
+	// Coded says that rows may be coded. It needs cluster.Version7.
 	Coded bool
 }
 

@@ -15,11 +15,11 @@ import (
 
 const fleetDevices = 500
 
-// BenchmarkFleets times each step of 128 seconds' posts, of 0.8 s each, from 500 devices, with rows and without. The figures are
+// BenchmarkFleets times each step of 128 seconds' posts, of 0.8 s each, from 500 devices, with plain rows, and with those of live and late points at cluster version 7. The figures are
 // nanoseconds or bytes a point. A chart reads one series of each of 200 devices, or all series of three.
 func BenchmarkFleets(b *testing.B) {
 	for _, kind := range []string{"mixed", "scada", "wide", "lines"} {
-		for _, rows := range []bool{false, true} {
+		for _, rows := range []string{"plain", "live", "late"} {
 			b.Run(fmt.Sprintf("%s/rows=%v", kind, rows), func(b *testing.B) {
 				f, err := fleet.New(kind, fleetDevices, 1)
 				if err != nil {
@@ -58,9 +58,11 @@ func (r *fleetRun) time(step string, points int, do func()) {
 
 func (r *fleetRun) apply(entry []byte) { r.s.Apply(r.s.Applied+1, 1, entry) }
 
-func (r *fleetRun) write(f *fleet.Fleet, rows bool) {
+func (r *fleetRun) write(f *fleet.Fleet, rows string) {
 	const start, devicesInPart = 1.8e18, 10
-	r.s.makesRows.Store(rows)
+	if rows != "plain" {
+		r.s.CodeRows(map[string]int64{"live": 0, "late": math.MaxInt64}[rows])
+	}
 	var (
 		lines   fleet.LineWriter
 		parser  lineproto.Parser
@@ -85,7 +87,7 @@ func (r *fleetRun) write(f *fleet.Fleet, rows bool) {
 			parser.Reset(&builder, new(batch.Report), lineproto.Options{})
 			r.time("parse", 0, func() { parser.Parse(text, true) })
 			r.points["parse"] += builder.Points()
-			if rows {
+			if rows != "plain" {
 				builder.ListFields()
 			}
 			r.time("split", builder.Points(), func() { part = builder.Split(1)[0] })

@@ -32,6 +32,7 @@ type Lookups struct {
 	maxSeriesCost int64
 	short         []byte   // nil if the part is to be logged as it came
 	rows          bool     // short has some
+	coded         bool     // they may be
 	strings       []string // which short leaves out
 
 	index  uint64
@@ -74,21 +75,15 @@ type lookedUp struct {
 	text    bool
 }
 
-// AllowRows lets Lookups make coded rows, which need cluster.Version7.
-func (s *State) AllowRows() {
-	if !s.makesRows.Load() { // a store would take the cache line from the other cores
-		s.makesRows.Store(true)
-	}
-}
-
 // Lookups returns what must be read for a part. known may be nil.
 // It fails with cluster.BadRequest if the part cannot be decoded.
 func (s *State) Lookups(part []byte, known *ProbedFiles) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	short := newShortener(len(part), s.makesRows.Load())
+	short := s.newShortener(len(part))
 	l, err := s.lateLookups(part, 0, known, short)
 	failed := short.failed || err != nil
+	l.coded = short.codes
 	if l.short, l.rows = short.finish(); failed {
 		l.dropShort()
 	}
@@ -167,7 +162,7 @@ func (l *Lookups) dropShort() {
 // are short and the group has all its series. IDs are committed and never reused, so every replica reads them alike.
 func (l *Lookups) Encode(w *Write, part []byte) []byte {
 	defer l.dropShort()
-	if w.Rows, w.Coded = l.rows, l.rows; l.rows || l.short != nil && len(l.short) < len(part) {
+	if w.Rows, w.Coded = l.rows, l.rows && l.coded; l.rows || l.short != nil && len(l.short) < len(part) {
 		part, w.Strings = l.short, l.strings
 	}
 	return Encode(w, part)

@@ -262,9 +262,11 @@ func (w *world) later(f func()) { w.steps = append(w.steps, f) }
 func (w *world) write() {
 	part := w.newPart()
 	entry, logged := w.check(part), part.Data
-	w.s.makesRows.Store(!w.oldRelease)
+	if !w.oldRelease {
+		w.s.CodeRows(w.now + w.rng.Int64N(40) - 20)
+	}
 	if l, _ := w.s.Lookups(logged, nil); (w.rng.IntN(2) == 0 || l.rows) && l.short != nil {
-		logged, entry.Rows, entry.Coded = l.short, l.rows, l.rows
+		logged, entry.Rows, entry.Coded = l.short, l.rows, l.rows && l.coded
 	}
 	w.later(func() {
 		result := w.apply(entry, logged)

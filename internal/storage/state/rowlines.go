@@ -26,7 +26,7 @@ type knownField struct {
 // the reader, and returns how many it has taken. The caller has seen that the device's files have no point at this time.
 func (sh *shortener) addFields(x *index, col *batch.Reader, at *cursor) int {
 	f, ro := &sh.line, sh.roster
-	if ro == nil || len(col.T) > 1 {
+	if !sh.coding || len(col.T) > 1 {
 		return 0
 	}
 	var data []byte

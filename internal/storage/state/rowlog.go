@@ -14,12 +14,26 @@ import (
 
 // The leader reads each column of a part anyway. So it makes the rows, and logs them as the replicas will keep them:
 //
-//	stretch     | size uvarint, doubled, plus one for a row | a numbered part, or a row |
+//	stretch     | size uvarint, above the bits of its form | a numbered part, or a row |
 //	coded row   | ID of the device's first series, uvarint | points uvarint | as in a head.Sequence |
 //	plain row   | ID of the device's first series, uvarint | points uvarint | as for head.ReadPlain | typeBits |
 //
 // The stretches are in the order of the part's columns, and a coded row's columns in the order of their names. So ordinals
 // stay the same.
+
+// The forms of a stretch. Unless its Write is Coded, they have one bit.
+const (
+	numberedForm = iota
+	plainForm
+	codedForm
+)
+
+func formBits(coded bool) int {
+	if coded {
+		return 2
+	}
+	return 1
+}
 
 // stretch is a piece of a Write's points.
 type stretch struct {
@@ -41,15 +55,15 @@ func (w *Write) readStretches(all []stretch, data []byte) []stretch {
 	var sequence head.Sequence
 	for len(data) > 0 {
 		tag, n := binary.Uvarint(data)
-		own := data[n:][:tag>>1]
-		if data = data[n+len(own):]; tag&1 == 0 {
+		own, form := data[n:][:tag>>formBits(w.Coded)], tag&(1<<formBits(w.Coded)-1)
+		if data = data[n+len(own):]; form == numberedForm {
 			all = append(all, stretch{part: own})
 			continue
 		}
 		first, n := binary.Uvarint(own)
 		points, m := binary.Uvarint(own[n:])
-		st, ok := stretch{first: uint32(first), points: int(points), coded: w.Coded}, false
-		if w.Coded {
+		st, ok := stretch{first: uint32(first), points: int(points), coded: form == codedForm}, false
+		if st.coded {
 			st.row, st.name, ok = sequence.Read(own[n+m:])
 		} else {
 			st.row, st.kinds, ok = head.ReadPlain(own[n+m:])
@@ -80,30 +94,50 @@ func (s *State) bindRows() bool {
 
 // shortener makes what the leader logs in place of a part whose series it knows, and whose columns are short.
 type shortener struct {
-	makesRows bool
-	failed    bool // the part is to be logged as it came
+	codes    bool  // it may code rows
+	liveFrom int64 // see State.CodeRows
+	failed   bool  // the part is to be logged as it came
 
 	numbered batch.Numberer // the columns since the last row
 	inStep   bool           // its last is the reader's previous one
 	rows     []byte         // all stretches before those
 	sequence head.Sequence
+	record   []byte
 
-	roster *roster // of the columns in the coder, or nil
-	name   []byte  // of the last of those
-	coder  head.Coder
-	line   lineFields
-	record []byte
-	block  head.Block
+	roster *roster // of the row in the making, or nil
+	coding bool    // that is in the coder, and not in the draft
+
+	coder head.Coder
+	name  []byte // of its last column
+	line  lineFields
+	block head.Block
+
+	draft     head.Draft
+	points    int
+	kinds     typeBits
+	fragments []head.Fragment
 }
 
 var shorteners = sync.Pool{New: func() any { return new(shortener) }}
 
-func newShortener(partBytes int, makesRows bool) *shortener {
+func (s *State) newShortener(partBytes int) *shortener {
 	sh := shorteners.Get().(*shortener)
-	sh.makesRows, sh.failed, sh.sequence = makesRows, false, head.Sequence{}
-	sh.line.known = sh.line.known[:0]
+	sh.failed, sh.sequence, sh.line.known = false, head.Sequence{}, sh.line.known[:0]
+	if from := s.liveFrom.Load(); from == nil {
+		sh.codes = false
+	} else {
+		sh.codes, sh.liveFrom = true, *from
+	}
 	sh.numbered, sh.inStep = batch.NewNumberer(buffers.Get(max(partBytes, buffers.Smallest))), true
 	return sh
+}
+
+// CodeRows lets Lookups make coded rows, which need cluster.Version7. Those from a time on are live, and are coded only if their
+// columns share their times: charts read any others a third slower than plain ones. See journal/coded-rows.md.
+func (s *State) CodeRows(liveFrom int64) {
+	if last := s.liveFrom.Load(); last == nil || *last != liveFrom {
+		s.liveFrom.Store(new(liveFrom))
+	}
 }
 
 // add takes the reader's column. r is what the cursor has found for it.
@@ -113,60 +147,111 @@ func (sh *shortener) add(col *batch.Reader, at *cursor, r *record) {
 		sh.failed = true
 		return
 	}
-	if !sh.makesRows || col.Repeats || place >= head.MaxPlaces {
+	if col.Repeats || place >= head.MaxPlaces {
 		ro = nil
 	}
-	if ro != sh.roster || ro != nil && bytes.Compare(col.Name, sh.name) <= 0 {
-		sh.beginRow(ro)
+	if ro != sh.roster || ro != nil && !sh.takes(col.Name, place) {
+		sh.endRow()
+		sh.beginRow(ro, col)
 	}
 	switch {
-	case ro != nil && !col.NewTimes && !sh.coder.Empty():
-		sh.coder.Add(place, col.Type, nil, col.PackedValues())
-	case ro != nil:
-		sh.coder.Add(place, col.Type, col.T, col.PackedValues())
-	case sh.inStep:
+	case ro == nil && sh.inStep:
 		sh.numbered.Add(col, at.id(r))
-	default:
+	case ro == nil:
 		sh.numbered.AddPacked(at.id(r), col.Type, col.T[0], times, col.PackedValues())
+	case !sh.coding:
+		sh.draft.Add(place, col.T[0], col.T[len(col.T)-1], times, col.PackedValues(), !col.NewTimes)
+		sh.kinds.set(place, col.Type)
+		sh.points += len(col.T)
+	case col.NewTimes || sh.coder.Empty():
+		sh.coder.Add(place, col.Type, col.T, col.PackedValues())
+	default:
+		sh.coder.Add(place, col.Type, nil, col.PackedValues())
 	}
 	sh.inStep, sh.name = ro == nil, col.Name
 }
 
-// beginRow first ends the row in the coder. With nil it begins none.
-func (sh *shortener) beginRow(ro *roster) {
-	if last := sh.roster; last != nil {
-		if row, ok := sh.coder.Row(&last.rows, last.ids[0]); ok {
-			sh.addRow(&row)
-		} else {
-			sh.coder.Each(func(place int, as series.Type, t []int64, v []float64) {
-				sh.numbered.AddPoints(last.ids[place], as, t, v)
-			}, &sh.block)
-		}
-		sh.coder.Reset()
+// takes reports whether the row in the making can have another column of its device.
+func (sh *shortener) takes(name []byte, place int) bool {
+	if sh.coding {
+		return bytes.Compare(name, sh.name) > 0
 	}
-	sh.roster = ro
+	return sh.draft.Takes(place)
 }
 
-func (sh *shortener) addRow(row *head.Row) {
-	if sh.rows == nil {
-		sh.rows = buffers.Get(cap(sh.numbered.Data))[:0]
+// beginRow begins none with nil.
+func (sh *shortener) beginRow(ro *roster, col *batch.Reader) {
+	sh.roster, sh.coding = ro, ro != nil && sh.codes && (col.T[0] < sh.liveFrom || col.NewDevice && col.SharesTimes())
+	if ro != nil && !sh.coding {
+		sh.points, sh.kinds = 0, append(sh.kinds[:0], ro.kinds.upTo(min(len(ro.ids), head.MaxPlaces))...)
+	}
+}
+
+// endRow adds the row in the making, or its columns.
+func (sh *shortener) endRow() {
+	switch {
+	case sh.coding:
+		sh.endCodedRow()
+	case sh.roster != nil:
+		sh.endPlainRow()
+	}
+	sh.roster, sh.coding = nil, false
+}
+
+func (sh *shortener) endCodedRow() {
+	defer sh.coder.Reset()
+	ids := sh.roster.ids
+	if row, ok := sh.coder.Row(&sh.roster.rows, ids[0]); ok {
+		sh.addRow(sh.sequence.Append(sh.beginRecord(sh.coder.Points()), &row), codedForm)
+		return
+	}
+	sh.coder.Each(func(place int, as series.Type, t []int64, v []float64) { sh.numbered.AddPoints(ids[place], as, t, v) }, &sh.block)
+}
+
+func (sh *shortener) endPlainRow() {
+	row, dense := sh.draft.Finish()
+	if dense {
+		sh.addRow(append(row.AppendPlain(sh.beginRecord(sh.points)), sh.kinds.upTo(row.Places())...), plainForm)
+		return
+	}
+	sh.fragments = row.Fragments(sh.fragments)
+	numberFragments(&sh.numbered, sh.fragments, sh.roster, sh.kinds)
+}
+
+// numberFragments adds those of a plain row to a numbered part.
+func numberFragments(to *batch.Numberer, fragments []head.Fragment, ro *roster, kinds typeBits) {
+	for i := range fragments {
+		f := &fragments[i]
+		to.AddPacked(ro.ids[f.Place], kinds.at(f.Place), f.First, f.Block, f.Values)
+	}
+}
+
+func (sh *shortener) beginRecord(points int) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(sh.record[:0], uint64(sh.roster.ids[0])), uint64(points))
+}
+
+func (sh *shortener) addRow(record []byte, form uint64) {
+	if sh.record = record; sh.rows == nil {
+		sh.rows = buffers.Get(cap(sh.numbered.Data) * 3 / 2)[:0]
 	}
 	sh.endNumbered()
-	sh.record = binary.AppendUvarint(binary.AppendUvarint(sh.record[:0], uint64(sh.roster.ids[0])), uint64(sh.coder.Points()))
-	sh.record = sh.sequence.Append(sh.record, row)
-	sh.rows = append(binary.AppendUvarint(sh.rows, uint64(len(sh.record))<<1|1), sh.record...)
+	sh.addStretch(record, form)
+}
+
+func (sh *shortener) addStretch(data []byte, form uint64) {
+	sh.rows = append(binary.AppendUvarint(sh.rows, uint64(len(data))<<formBits(sh.codes)|form), data...)
 }
 
 func (sh *shortener) endNumbered() {
 	if part := sh.numbered.Data; !sh.numbered.Empty() {
-		sh.rows = append(binary.AppendUvarint(sh.rows, uint64(len(part))<<1), part...)
+		sh.addStretch(part, numberedForm)
 		sh.numbered = batch.NewNumberer(part)
 	}
 }
 
 // finish ends the shortener's use. It returns stretches, or else one numbered part, in memory for buffers.Put.
 func (sh *shortener) finish() (data []byte, rows bool) {
-	sh.beginRow(nil)
+	sh.endRow()
 	if data, rows = sh.numbered.Data, sh.rows != nil; rows {
 		sh.endNumbered()
 		buffers.Put(data)

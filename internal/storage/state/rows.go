@@ -89,9 +89,7 @@ func (s *State) columnsOf(st *stretch) []byte {
 		}
 	} else {
 		s.fragments = st.row.Fragments(s.fragments)
-		for _, f := range s.fragments {
-			numbered.AddPacked(d.roster.ids[f.Place], st.kinds.at(f.Place), f.First, f.Block, f.Values)
-		}
+		numberFragments(&numbered, s.fragments, d.roster, st.kinds)
 	}
 	s.columns = numbered.Data
 	return s.columns

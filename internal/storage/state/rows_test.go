@@ -34,7 +34,7 @@ func rowPart(from int, as series.Type, t int64) batch.Part {
 // withRows returns a state whose devices' fields 0 have the lowest IDs.
 func withRows() script {
 	s := script{New(0)}
-	s.AllowRows()
+	s.CodeRows(math.MaxInt64)
 	names := namesOf(rowPart(0, series.Float, 0))
 	s.apply(&Begin{Define: slices.Concat([]series.Series{names[0], names[rowFields], names[2*rowFields]}, names)}, nil)
 	return s
@@ -44,7 +44,7 @@ func withRows() script {
 func (s script) logged(t *testing.T, part batch.Part) []byte {
 	t.Helper()
 	l, err := s.Lookups(part.Data, nil)
-	if err != nil || l.rows != s.makesRows.Load() {
+	if err != nil || !l.rows {
 		t.Fatalf("the entry has rows: %v, %v", l != nil && l.rows, err)
 	}
 	return l.Encode(l.Write(WriteID{High: uint64(part.First), Low: s.Applied}, nil), part.Data)
@@ -61,12 +61,28 @@ func (s script) views(t *testing.T, index uint64) ([]View, *Unsealing) {
 	return reading.Views, unsealing
 }
 
-func TestNoRowIsLoggedUntilThatIsAllowed(t *testing.T) {
-	s := withRows()
-	s.makesRows.Store(false)
-	s.commit(s.logged(t, rowPart(0, series.Float, 1)))
-	if s.index.series[0].device.roster.rows.Bytes() > 0 || s.HeadPoints != rowDevices*rowFields {
-		t.Errorf("%d points are stored, or some in rows", s.HeadPoints)
+func TestWhichRowsAreCoded(t *testing.T) {
+	var b batch.Builder
+	for i, name := range namesOf(rowPart(0, series.Float, 0))[:rowFields] {
+		b.AddColumn(name.Device, name.Name, []int64{int64(100 + i/(rowFields-1))}, []float64{1}, 1)
+	}
+	line, ownTimes := rowPart(0, series.Float, 100), b.Split(1)[0]
+	for i, c := range []struct {
+		liveFrom *int64
+		part     batch.Part
+		coded    bool
+	}{{nil, line, false}, {nil, ownTimes, false}, {new(int64(50)), line, true}, {new(int64(50)), ownTimes, false}, {new(int64(200)), ownTimes, true}} {
+		s := withRows()
+		s.liveFrom.Store(c.liveFrom)
+		entry := s.logged(t, c.part)
+		e, rest, _ := decodeEntry(entry)
+		w := e.(*Write)
+		if w.Coded != (c.liveFrom != nil) || slices.ContainsFunc(w.readStretches(nil, rest), func(st stretch) bool { return st.coded != c.coded }) {
+			t.Errorf("case %d: the entry is %+v, and its rows should be coded: %v", i, w, c.coded)
+		}
+		if s.commit(entry); s.HeadPoints != int64(c.part.Points) {
+			t.Errorf("case %d: %d points are stored", i, s.HeadPoints)
+		}
 	}
 }
 

@@ -14,7 +14,9 @@ func TestASealDoesTheSameWheneverItWasPlanned(t *testing.T) {
 	write := func(devices int) {
 		ids++
 		part := fleetPart(1+rng.IntN(devices), 1+rng.IntN(sensors), rng.Int64N(1000)).Data
-		replicas[0].makesRows.Store(ids > 50)
+		if ids > 50 {
+			replicas[0].CodeRows(0)
+		}
 		l, _ := replicas[0].Lookups(part, nil)
 		entry := l.Encode(l.Write(WriteID{Low: ids}, nil), part)
 		for _, s := range replicas {

@@ -67,7 +67,7 @@ type State struct {
 	Clock     interface{ Now() time.Duration }
 	reachedAt time.Duration // when the last checkpoint or entry about bars came
 
-	makesRows atomic.Bool // see AllowRows
+	liveFrom atomic.Pointer[int64] // see CodeRows; nil until rows may be coded
 
 	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
 	SealBegun sched.Signal
