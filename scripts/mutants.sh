@@ -430,7 +430,7 @@ choose() {
   fork-stale | fork-stale-bulk | fork-counts | fork-tied)
     tests=(./internal/storage/state ./internal/replication/placement -run 'Split|Child')
     case $1 in
-    fork-stale) set -- storage/state/write.go 's.regroupedSince(w.Checked) ||' '' ;;
+    fork-stale) set -- storage/state/write.go ' || s.regroupedSince(w.Checked)' '' ;;
     fork-stale-bulk) set -- storage/state/bulk.go 's.regroupedSince(b.Checked) ||' '' ;;
     fork-counts) set -- storage/state/split.go 'd.Series, d.Points = 0, 0' '_ = d' ;;
     fork-tied) set -- replication/placement/voters.go 'return splitting &&' 'return false && splitting &&' ;;
