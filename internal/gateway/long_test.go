@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -80,6 +81,18 @@ func TestADashboardOfThirtyYearsIsAnswered(t *testing.T) {
 			})
 		})
 	}
+}
+
+// So they lie in a cluster of four or five nodes.
+func TestADashboardOfThirtyYearsIsAnsweredThoughEachWeekHasOtherHolders(t *testing.T) {
+	w := newWorld(1, 6, 12)
+	w.addWeeks("zigzag", 200, thirtyYears, 2)
+	for i, ref := range w.refs {
+		ref.Holders = w.nodesOfSide(i % 2)
+	}
+	var broken error
+	w.run(t, func() { _, _, broken = w.nodes[0].chart(w.whole(chart.LTTB, 1500)) })
+	knownbug.Expect(t, "weeks_apart_get_long_chart_refused", broken, `200 series with points=1500 need 11\d\.\d MiB, .*`)
 }
 
 func TestPiecesOfFewBucketsTakeOneRound(t *testing.T) {

@@ -6,6 +6,6 @@ State: fixed
 
 **Cause.** A seal that overtook one series made the whole query start again, and what it had moved stayed charged. Two sums made that likely just where it could not fit: the points that a call may fetch back, and what copies must leave of the budget.
 
-**Fix.** Only the overtaken series are planned again.
+**Fix.** Only the overtaken series are planned again. See [planning-again](../planning-again.md).
 
 **Tests.** `TestASealCostsAChartOnlyTheSeriesThatItOvertakes`, `TestALongChartMakesCopiesThatFitBesideItsOwnMessages` and `TestAChartWaitsForNoSealThatItCanDoWithout` fail without it.

@@ -6,8 +6,8 @@ State: fixed
 
 **Cause.** Each week of each series was a piece, at 560 bytes, and each point was billed 64.
 
-**Fix.** Four weeks share their holders, and make one segment.
+**Fix.** Four weeks share their holders, and make one segment. See [long-plans](../long-plans.md).
 
 **Test.** `TestADashboardOfThirtyYearsIsAnswered`.
 
-**Limit.** History that a release up to 0.6.1 has placed alternates week by week. Twenty years of 200 series are refused until the cluster has moved it into spans.
+**Limit.** See [weeks_apart_get_long_chart_refused](weeks_apart_get_long_chart_refused.md).

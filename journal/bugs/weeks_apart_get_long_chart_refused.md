@@ -1,0 +1,17 @@
+# Over 16 years of 200 series are refused where each week has other holders
+
+State: open
+
+**Found by** the model that fixed [twenty_years_refused](twenty_years_refused.md), by reading the rule of placement.
+
+**How it shows.** A dashboard of 200 series and 1,500 points gets `over_budget` past about 16 years, where 30 are promised. That is so with four or five nodes that store data, and with more until history from release 0.6.1 has moved into spans.
+
+**Cause.** No two neighbouring weeks have the same holders there, so each is a segment of its own, at 332 bytes for each series.
+
+| Not built | Why |
+|---|---|
+| Joining weeks that share one holder | With that node down, the others would have to copy raw runs |
+| Billing such weeks as one piece | Nodes that are short of cache keep them apart, so the bill would be half of the truth just where history is long |
+| Shorter questions and answers | 30 years would need under 170 bytes a piece, and a survey with one walk is reckoned at 280 |
+
+**Test.** `TestADashboardOfThirtyYearsIsAnsweredThoughEachWeekHasOtherHolders` is expected to fail.
