@@ -54,3 +54,8 @@ The value at a window's edge stays a float64, and is now [defined](../docs/refer
 
 An old node gives an integral's empty windows to the next one, but cuts a mean's lines at every edge, and the sheets of both are alike. So until the version rises a gateway asks for a mean, and gets the right integral.
 It refuses a condition or a hold, which an old node would ignore. An old gateway needs counts of steps that nobody makes any more, so it cannot merge the lines of upgraded nodes.
+
+## What the check costs
+
+A merged `time_weighted_mean` by site over 20,000 series took 386 ms, against 130 in 0.6.1 (six nodes on four busy cores, one run of 18 requests each). Most of that was the gateway building a key for each series' twins, of which it had none.
+Hashes now rule out twins and shared devices in one pass, and the second listing is left out where the selectors ask only about what twins share. That gave 182 ms with the same answers. The two were not timed apart. The first listing remains.

@@ -56,9 +56,12 @@ func (q *query) allow(groups []*groupPlan, bill wire.Bill) allowance {
 		}
 	}
 	rest := bill.Bytes - all.bill
-	a := allowance{wave: min(all.working, chart.BudgetBytes-rest-all.held), spare: spareBytes(bill, q.spec.Method)}
+	a := allowance{wave: all.working, spare: spareBytes(bill, q.spec.Method)}
+	if room := chart.BudgetBytes - rest - all.held; a.wave > room {
+		a.wave = room * 7 / 8 // some buffers of one wave are of no use to the next
+	}
 	moved := all.relay + all.guesses + a.spare
-	a.bytes = min(rest+max(all.bill, all.held+a.wave, moved), chart.BudgetBytes)
+	a.bytes = min(rest+max(all.bill, all.held+all.working, moved), chart.BudgetBytes)
 	return a
 }
 

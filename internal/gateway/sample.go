@@ -137,13 +137,14 @@ func (s *sampler) start(p *plan) {
 	p.active = append(p.lists[1][:0], p.jobs...)
 }
 
-// spareOf returns the Strategy.SpareBytes of a series. Its guesses get at most its share of what the unfinished series could
-// leave of the budget. Besides, they do most of the walks that a relay would.
+// spareOf returns the Strategy.SpareBytes of a series. Its guesses get its share of what the unfinished series could leave
+// of the budget, and most of a relay's bytes, since they do most of its walks.
+// If one wave takes too much, the next gets less.
 func (s *sampler) spareOf(p *plan) int64 {
-	const margin, walkBytes = chart.BudgetBytes / 16, 150
+	const margin = chart.BudgetBytes / 16
 	q := s.q
 	own, slack := q.needsOf(p.group, p.SeriesPlan), q.traffic.left()-margin-q.owed
-	most := max(0, slack)*own.relay/max(1, q.owed) + walkBytes*int64(len(p.pieces))
+	most := slack*own.relay/max(1, q.owed) + own.relay*3/4
 	return min(s.spare/int64(s.series), most-own.guesses)
 }
 

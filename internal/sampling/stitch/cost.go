@@ -79,7 +79,7 @@ func (s *Spec) HeldBytes(rawPoints int64, pieces int) int64 {
 // WorkingBytes returns what it holds besides, while it is being sampled.
 func (s *Spec) WorkingBytes(rawPoints int64, pieces int) int64 {
 	if s.isStitched(rawPoints, pieces) { // the picks as they arrived, and those of two walks
-		return 3*PointBytes*s.shown(rawPoints) + s.pieceBytes(pieces, 2200, 500)
+		return 3*PointBytes*s.shown(rawPoints) + s.pieceBytes(pieces, 2700, 500)
 	}
 	return PointBytes*s.shown(rawPoints) + s.pieceBytes(pieces, 850, 500)
 }

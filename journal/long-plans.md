@@ -1,0 +1,53 @@
+# Bill a chart by its pieces
+
+**Stands.** [formats-of-version-7](formats-of-version-7.md) has the spans that this builds on.
+
+## The problem
+
+200 series of twenty years were refused. A slice was billed 560 bytes and a point 64, so 1,044 weeks took 111 MiB, and 4,000 points alone took 49.
+Spans merge old runs of sparse series. But dense series keep a run for each week, and thirty years of 200 are 313,000 runs.
+
+Where a piece had few buckets, guessed walks did not meet within it. Their repairs went one piece a round, for about ten rounds in each wave.
+
+## What was built
+
+| Step | By itself |
+|---|---|
+| A replica joins up to 8 neighbouring runs with the same holders into one segment | A further run is billed 12 bytes, and not 560. Each file is billed once for its group |
+| The bill is the least that a chart can do with. Waves take the memory that is left, and guesses the bytes | A point is billed 32 bytes, and not 64. It takes no less than before: fewer series are sampled at once where the budget is short |
+| Pieces of up to 12 buckets send their hulls with the survey | Twenty years of ten-minute series in weekly runs: 7 rounds for 32, 24 MB for 27, and 5.0 s of CPU for 4.3 |
+| Two guesses for 17 to 64 pieces | The same series in merged spans: 6 rounds for 8, and 740 to 850 ms of CPU for 820 to 850 |
+
+Those runs had six nodes on four busy cores. In merged spans, that dashboard takes 6 rounds and at most 7, moves 3.4 MB, and reads 2,050 files where the weekly runs were 25,300.
+Its CPU time was 670 to 680 ms on a quiet machine, where 300 were wanted. Of that, 85% is the sampler and 9% the gateway:
+
+| Part | Share |
+|---|---|
+| Picks from sieves | 24% |
+| Picks without them, at about 4 µs a bucket | 25% |
+| Hulls | 18% |
+
+For a day of 200 series, the sampler has about four fifths of a chart's CPU time, and for 30 days of 60 series 90%. So the gateway's work and the calls were left as they are.
+
+## The bill stays honest
+
+`go test ./internal/gateway -run - -bench Budget -benchtime 1x`, with 200 series. Rounds and bytes repeat exactly. Memory varies by a quarter, as it counts idle buffers too.
+
+| 400 slices in files of their own: rounds / MiB moved | 0.6.1 | Now |
+|---|---|---|
+| walk | 27 / 30 | 19 / 21 |
+| zigzag | 50 / 40 | 19 / 23 |
+| ramp | 162 / 45 | 20 / 29 |
+| arc | 117 / 47 | 19 / 38 |
+| random bits | 21 / 34 | 31 / 35 |
+
+Thirty years in weekly runs, without hulls, moved 28 to 49 MiB in 26 to 168 rounds. HELD
+
+## What failed
+
+- **Reserving a whole relay beside the guesses.** The bytes of a relay are reckoned for the worst signal, so guesses stopped with 25 MiB unspent. The zigzag took 125 rounds and the arc 384. Guesses now get three quarters of those bytes too, and a wave that takes too much leaves less to the next.
+- **Hulls as a saving of CPU.** We guessed 5 ns a point, and they take 19. That is about what the three visits cost which they replace. So they are sent only where four or more small pieces could make a row. The head of a live chart is cheaper to walk.
+- **Dropping points that are no record before finding the hull.** It gained 6%, which was within the noise, for 30 lines.
+- **Hulls for dense pieces** would need them from the summaries. Without, thirty years at 1 Hz still repair their walks round by round.
+
+Where each week has other holders, nothing joins: see [that bug](bugs/weeks_apart_get_long_chart_refused.md).
