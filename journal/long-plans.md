@@ -41,7 +41,7 @@ For a day of 200 series, the sampler has about four fifths of a chart's CPU time
 | arc | 117 / 47 | 19 / 38 |
 | random bits | 21 / 34 | 31 / 35 |
 
-Thirty years in weekly runs, without hulls, moved 28 to 49 MiB in 26 to 168 rounds. HELD
+Thirty years in weekly runs, without hulls, moved 28 to 49 MiB in 29 to 179 rounds, and held at most 63 MiB.
 
 ## What failed
 

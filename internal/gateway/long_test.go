@@ -83,7 +83,7 @@ func TestADashboardOfThirtyYearsIsAnswered(t *testing.T) {
 	}
 }
 
-// So they lie in a cluster of four or five nodes.
+// So dense series lie in a cluster of four or five nodes.
 func TestADashboardOfThirtyYearsIsAnsweredThoughEachWeekHasOtherHolders(t *testing.T) {
 	w := newWorld(1, 6, 12)
 	w.addWeeks("zigzag", 200, thirtyYears, 2)

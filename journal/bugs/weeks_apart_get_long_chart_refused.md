@@ -4,7 +4,7 @@ State: open
 
 **Found by** the model that fixed [twenty_years_refused](twenty_years_refused.md), by reading the rule of placement.
 
-**How it shows.** A dashboard of 200 series and 1,500 points gets `over_budget` past about 16 years, where 30 are promised. That is so with four or five nodes that store data, and with more until history from release 0.6.1 has moved into spans.
+**How it shows.** A dashboard of 200 series and 1,500 points gets `over_budget` past about 16 years, where 30 are promised. That is so until history from release 0.6.1 has moved or merged into spans. With four or five nodes that store data, it is also so until a backfill has merged, and for good for series that are too dense to merge, from about 1.7 Hz on.
 
 **Cause.** No two neighbouring weeks have the same holders there, so each is a segment of its own, at 332 bytes for each series.
 
