@@ -66,5 +66,6 @@ It is kept because the cache and the disk hold twice as much history, and seals 
 | Candidates' times as ticks and jitter | They take 39 bits each and 0.54 bytes a point. By count, 31 bits would save 4% of the file, for a slower page |
 | A cache of decoded blocks for a dashboard | A block is decoded for each field that reads it. That is the work that its own column took, and by estimate no more than a copy of 2 KB from a shared cache |
 | A clock that is the union of its runs' times | It needs two passes. With one point in 100 missing from each field, extras and skips cost 0.14 bytes a point |
+| Moving an old leader onto the clock that outgrew its own | A hole in a file's first field costs each follower its leaves there or, if it is over a 32nd of the rows, the file one more clock. That is 0.14 bytes a point with 22 runs |
 
 A wrong guess: that any run with many times of its own should lead a new clock. Fields that each have another outage would then take turns, and share nothing.

@@ -163,7 +163,9 @@ func TestLinesBesideLatePointsDeletesAndOffloading(t *testing.T) {
 				r.requireLines()
 			}
 			r.awaitRest()
-			if after := r.lineBytes(slice.Version4); after > before+3*lineCount { // the times once more
+			// A hole in the first field costs each of the others a leaf or two of their ten, or the file one more clock.
+			saved := int64(3 * lineCount * (len(r.ledger.series) - 1))
+			if after := r.lineBytes(slice.Version4); after > before+saved/2 {
 				r.World.Failf("%d bytes have become %d", before, after)
 			}
 			r.requireLines()
