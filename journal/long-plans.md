@@ -35,11 +35,11 @@ For a day of 200 series, the sampler has about four fifths of a chart's CPU time
 
 | 400 slices in files of their own: rounds / MiB moved | 0.6.1 | Now |
 |---|---|---|
-| walk | 27 / 30 | 19 / 21 |
-| zigzag | 50 / 40 | 19 / 23 |
-| ramp | 162 / 45 | 20 / 29 |
-| arc | 117 / 47 | 19 / 38 |
-| random bits | 21 / 34 | 31 / 35 |
+| walk | 27 / 30 | 22 / 21 |
+| zigzag | 50 / 40 | 22 / 23 |
+| ramp | 162 / 45 | 23 / 29 |
+| arc | 117 / 47 | 22 / 38 |
+| random bits | 21 / 34 | 36 / 35 |
 
 Thirty years in weekly runs, without hulls, moved 28 to 49 MiB in 29 to 179 rounds, and held at most 63 MiB.
 
