@@ -27,6 +27,7 @@ type widest struct {
 	window // runs its job; its id is the span of that
 	span   cluster.Span
 	seen   uint64 // the latest version of any of its windows
+	empty  bool   // all its slices have gone
 	clues
 
 	changedAt time.Duration // when clues.added did
@@ -247,7 +248,9 @@ func (s *Scheduler) readClues() {
 		if wasPending && !w.pending() || w.failures >= mostFailures {
 			s.replanWindows(w)
 		}
+		w.empty = len(files) == 0
 	}
+	sp.all = slices.DeleteFunc(sp.all, func(w *widest) bool { return w.empty && len(w.running) == 0 })
 	s.publishDue()
 }
 
