@@ -55,14 +55,14 @@ func main() {
 		return
 	}
 	top := must(os.MkdirTemp("", "loop"))
-	defer os.RemoveAll(top)
+	defer func() { check(os.RemoveAll(top)) }()
 	var outputs []io.Reader
 	for i := range nodes {
 		own := []string{"-node", strconv.Itoa(i), "-dir", filepath.Join(top, strconv.Itoa(i))}
 		cmd := exec.Command(os.Args[0], slices.Concat(os.Args[1:], own)...)
 		cmd.Stderr, outputs = os.Stderr, append(outputs, must(cmd.StdoutPipe()))
 		check(cmd.Start())
-		defer cmd.Wait()
+		defer func() { check(cmd.Wait()) }()
 	}
 	var perRound, wait time.Duration
 	var syncs float64
