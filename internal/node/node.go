@@ -232,7 +232,8 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.Control = control.NewClient(control.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Peers: peers, Host: n.Host, Log: cfg.Log, Metrics: cfg.Metrics,
-		Topology: cfg.Topology, Self: cfg.Self, DeadAfter: cfg.DeadAfter, Cores: cfg.Cores, QueriesWait: n.Turns.QueriesWait,
+		Topology: cfg.Topology, Self: cfg.Self, DeadAfter: cfg.DeadAfter,
+		Cores: cfg.Cores, QueriesWait: n.Turns.QueriesWait, QueriesRun: n.Turns.QueriesRun,
 	})
 	n.recallLostEnd()
 	n.opened.Store(true)

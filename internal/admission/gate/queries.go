@@ -17,3 +17,16 @@ func (c *Cores) QueriesWait() bool {
 	}
 	return false
 }
+
+// QueriesRun reports whether queries have lately held more than a trace of the turns.
+func (c *Cores) QueriesRun() bool {
+	g := c.turns
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.account(g.rt.Now())
+	var share int64
+	for _, ofClass := range g.usage.shares[:admission.Sizes] {
+		share += ofClass
+	}
+	return share > whole/200
+}

@@ -15,6 +15,8 @@ const (
 	ShortestTick, LongestTick = LongestTick / 16, 96 * time.Millisecond
 	// busyShare is how much of a node's cores may be in use before its tick doubles.
 	busyShare = 0.6
+	// While a node serves queries, which even half-busy cores slow down, its use counts so many times.
+	queriedWeight = 2
 	// useSpan is how long the use of the cores is watched for each decision.
 	useSpan = 200 * time.Millisecond
 	// needLife is how long a need counts. A node with writes repeats it with each cover.
@@ -64,6 +66,7 @@ func (c *Client) neededTick() time.Duration {
 	if c.cfg.Cores == 0 || c.cfg.QueriesWait != nil && c.cfg.QueriesWait() {
 		return LongestTick
 	}
+	queried := c.cfg.QueriesRun != nil && c.cfg.QueriesRun()
 	p, now, tick := &c.pacing, c.cfg.Runtime.Now(), c.Tick()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -75,7 +78,11 @@ func (c *Client) neededTick() time.Duration {
 	if used == 0 || p.needed == 0 {
 		p.needed = LongestTick
 	} else if watched {
-		p.needed = tickFor(p.needed, p.at, float64(used-p.used)/float64(now-p.since)/float64(c.cfg.Cores))
+		share := float64(used-p.used) / float64(now-p.since) / float64(c.cfg.Cores)
+		if queried {
+			share *= queriedWeight
+		}
+		p.needed = tickFor(p.needed, p.at, share)
 	}
 	p.at, p.since, p.used = max(tick, p.needed), now, used // the leader may be slow to say that it has granted the need
 	return p.needed

@@ -93,3 +93,30 @@ func TestTheTickIsLongestAsSoonAsAQueryWaitsForACore(t *testing.T) {
 		})
 	})
 }
+
+func TestANodeThatServesQueriesKeepsMoreOfItsCoresIdle(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 6, func(r *rig) {
+			r.offer(5*time.Second, r.livePosts(200))
+			p, queried := r.Machines[1].Process, false
+			p.Go(func() {
+				for ; ; p.Sleep(200 * time.Microsecond) { // 40% of two cores
+					if !queried {
+						p.Spend(800 * time.Microsecond)
+						continue
+					}
+					turn, err := r.running[p].Turns.Take(context.Background(), admission.Flow{Client: "dashboard"}, p.Now())
+					r.Must(err)
+					p.Spend(800 * time.Microsecond)
+					turn.Leave()
+				}
+			})
+			r.offer(3*time.Second, r.livePosts(200))
+			r.Must(r.wantTick(control.ShortestTick))
+			queried = true
+			r.offer(3*time.Second, r.livePosts(200))
+			r.Must(r.wantTick(control.LongestTick))
+		})
+	})
+}
