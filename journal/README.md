@@ -88,6 +88,10 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [write-path](write-path.md) | Our own parser, one call for each leader, and what did not pay |
 | [full-ingest](full-ingest.md) | Log series' IDs, checkpoint after seals, and keep bursts of upkeep apart |
 | [posts](posts.md) | Small buffered writes share a tick of one clock |
+| [pacing](pacing.md) | The tick is as short as the busiest node has cores for |
+| [one-loop](one-loop.md) | One loop for a node's rounds would still cost 5 to 9 ms a round. Not built |
+| [reused-segments](reused-segments.md) | The log writes over its old segments, with a key in each checksum |
+| [checkpoints-after-seals](checkpoints-after-seals.md) | Heads count eight times, so a checkpoint follows a seal |
 | [collectors](collectors.md) | Ask for each head ahead of its point, and read a part once |
 | [backfill-checks](backfill-checks.md) | Rule out absent times before reading files |
 | [backfill](backfill.md) | A short tick for small writes that are behind, and no side files for passing slices |

@@ -1,5 +1,5 @@
 # Turbines that post for themselves
-Status: current. Posts are read by `net/http` again, since the [dock](dock.md) was removed. [backfill](backfill.md) adds a tick for writes that are behind, and [cost-of-a-post](cost-of-a-post.md) lengthens the tick to 64 ms.
+Status: current, but the tick now [follows the load](pacing.md). Posts are read by `net/http` again, since the [dock](dock.md) was removed. [backfill](backfill.md) adds a tick for writes that are behind, and [cost-of-a-post](cost-of-a-post.md) lengthens the tick to 64 ms.
 
 ## The problem
 

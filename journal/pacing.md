@@ -1,0 +1,84 @@
+# Pacing the tick
+
+**Stands.** It replaces the fixed tick of [posts.md](posts.md).
+
+## The problem
+
+A post that was in no hurry waited for a tick of 96 ms, so its median was 60 ms on an idle cluster. But a round of the logs costs 10 to 17 ms of CPU, so a busy cluster needs that tick.
+
+## The rule
+
+The cluster's tick is the longest that any node needs, and a node needs the shortest that leaves it under 60% of its cores. That is 30% while it serves queries, and it needs 96 ms once a query has waited 2 ms for a core.
+It asks for half the tick only if it would stay under its share even if rounds were all its work, so the tick comes to rest.
+
+| Option | Verdict |
+|---|---|
+| Each gateway paces itself, as the first prototype did | An idle gateway would spend the cores of busy leaders and followers |
+| Go by how long posts take | A slow disk or link looks like a full core, and a long tick saves nothing there |
+| One tick, passed on by the control leader | Chosen. Covers, reads and heartbeats carry it, so it costs no message. A node of 0.6.1 sends zero, which means 96 ms |
+
+A node without writes or reads says its need only once a second, and so takes four seconds to go from 6 ms to 96. At first it took twice that, since it waited to hear each new tick before it measured again.
+
+## Measured
+
+`waysin -tls -fleet wide`, three nodes of two cores, in turn with 0.6.1, with points read back. Four such clusters shared a host of 32 cores and its disk. The build has all of this entry but the 30%.
+
+| Posts a second, `-even` | p50 in 0.6.1, ms | Now | p99 in 0.6.1 | Now | Cores in 0.6.1 | Now |
+|---|---|---|---|---|---|---|
+| 100 | 62; 61; 62 | 4.0; 4.6; 4.6 | 108 | 7 to 9 | 0.2 | 0.6 |
+| 1,000 | 69; 69; 70 | 8.3; 8.7; 8.9 | 118 | 14 | 0.3 | 1.9 |
+| 10,000 | 81; 83; 85 | 15.8; 17.3; 17.5 | 129 to 135 | 35 to 37 | 0.8 | 2.3 |
+
+The first two rows' build also had the [frames that lost](one-loop.md#the-steps-towards-it), as did that of these.
+
+| 10,000 devices | p50 in 0.6.1, ms | Now | ns a point in 0.6.1 | Now |
+|---|---|---|---|---|
+| Collectors of 100 | 70; 58; 66 | 10; 12; 13 | 690 to 810 | 1,600 to 1,680 |
+| Remote write of 100 | 61; 53; 61 | 17; 20; 22 | 1,080 to 1,120 | 1,700 to 1,890 |
+| Arrow of 1,000 | 76; 104; 98 | 90; 100; 88 | 1,380 to 1,600 | 1,500 to 1,640 |
+
+So a lightly loaded cluster uses up to six times the CPU, by design, and makes about ten times the syncs. A figure for points a CPU-second means something only near saturation.
+
+A backfill took 3.2, 3.7 and 3.6 s against 3.2, 3.4 and 3.5, and 6 to 20% more CPU. Its neighbours on the host were busier in the new build, and that also had new merges, so the cause is not known.
+
+## Beside dashboards
+
+I had thought that a query's wait for a core would be sign enough. With 60 dashboards and 2,000 posts a second, on nodes of one core and an overloaded host, the builds took turns:
+
+| | Dashboards' p50, ms | Their p99 | Posts' p50 |
+|---|---|---|---|
+| The tick held at 96 ms | 5.9; 6.8; 6.4 | 14; 17; 26 | 76 to 81 |
+| Paced, at 60% | 5.6; 5.9; 10.5 | 27; 17; 57 | 14 to 20 |
+
+In three more pairs on a still busier host, the p99 was 35, 87 and 118 ms against 45, 58 and 75, and the median was 0.1 to 4.7 ms worse. So a node that serves queries now keeps to 30%.
+That has not been timed.
+
+## The timers
+
+At a tick of 6 ms, half of a post's wait was three sleeps, each of which Go makes at least a millisecond long. These are single runs of 4,000 posts a second on a busy host.
+
+| | p50, ms | Cores | Syncs a second |
+|---|---|---|---|
+| With all three | 12.1 | 1.71 | 1,150 |
+| The writer does not wait for other leaders' entries | 10.2 | 1.69 | 1,600 |
+| Or the control leader does not wait for other covers | 10.4 | 1.75 | 1,570 |
+| Neither waits | 9.4; 10.3 | 1.87; 1.72 | 2,060 |
+| And a leader counts its bundles: **chosen** | 8.4; 8.5 | 1.95; 1.83 | 2,490 |
+| No wait at the leader either | 8.7 | 2.09 | 3,230 |
+
+From a tick of 48 ms on the sleeps stay, since the cores are then needed.
+
+## Groups that pause
+
+A bundle has one reply, so a group that applies a seal or encodes a checkpoint delayed every post to its leader.
+
+| Option | Verdict |
+|---|---|
+| Reply after a deadline, and have the gateway send the rest again | Under overload, slow parts would be logged twice |
+| Reply with tickets for the rest | A new call and new state, and the check of a later part would still wait for the group's lock |
+| Leave out the parts of a group that is known to pause | Chosen. They go alone, as any failed part does. A checkpoint also waits up to 0.5 s for a moment with no proposal |
+
+At first every seal counted. Small groups' parts then left their crowd for nothing, and `TestABackfillSharesSyncsAndOutlastsAnyOneNode` failed. So it takes 2,000 series, or a checkpoint of 256 KiB.
+In the simulation, a part beside a seal of 100 ms no longer waits for it. The gain on real nodes was not measured.
+
+The group itself still pauses. With 26,000 series, a seal's entry takes 5 ms of CPU at the median and 13 at most.
