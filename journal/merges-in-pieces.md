@@ -1,5 +1,5 @@
 # Merges in pieces, under one scheduler
-Status: current.
+Status: the scheduler stands. Its splits and its record of progress were replaced by [merges-by-the-clock](merges-by-the-clock.md).
 
 ## The problem
 

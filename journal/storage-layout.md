@@ -22,6 +22,8 @@ that grow with age.
 
 ## Compaction
 
+This rule was replaced by [merges-by-the-clock](merges-by-the-clock.md).
+
 A group seals every 10 minutes, so a week is 1,008 layers. Merging everything whenever there are more than 8 would
 rewrite each point about 63 times (126 merges of half a week on average). We merge the longest stretch of neighbouring
 layers that is at least three times its largest member: 4.6 rewrites, counted by `TestCompactionBoundsLayersAndRewrites`.
