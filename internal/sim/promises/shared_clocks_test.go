@@ -146,6 +146,18 @@ func TestAnOffloadedSliceKeepsItsFormat(t *testing.T) {
 	})
 }
 
+// disturbLines deletes some points of a series, and gives any a few late ones.
+func (r *rig) disturbLines(s series.Series) {
+	from := r.World.Rand.IntN(lineCount)
+	late := linesBegin + time.Duration(from)*lineStep + time.Second
+	r.Must(r.store(r.someSeries(), late, lineStep, late+3*lineStep))
+	d := chart.Deletion{Exact: []series.Series{s}, Start: lineTime(from), End: lineTime(from + 1 + r.World.Rand.IntN(300))}
+	_, err := r.deleteVia(r.Any(), d)
+	r.Must(err)
+	maps.DeleteFunc(r.stored, func(p point, _ bool) bool { return p.key == key{s, p.t} && d.Start <= p.t && p.t < d.End })
+	r.requireLines()
+}
+
 func TestLinesBesideLatePointsDeletesAndOffloading(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
@@ -153,21 +165,14 @@ func TestLinesBesideLatePointsDeletesAndOffloading(t *testing.T) {
 			r.postAllLines()
 			before := r.lineBytes(slice.Version4)
 			for range 4 {
-				s, from := r.someSeries(), r.World.Rand.IntN(lineCount)
-				late := linesBegin + time.Duration(from)*lineStep + time.Second
-				r.Must(r.store(r.someSeries(), late, lineStep, late+3*lineStep))
-				d := chart.Deletion{Exact: []series.Series{s}, Start: lineTime(from), End: lineTime(from + 1 + r.World.Rand.IntN(300))}
-				_, err := r.deleteVia(r.Any(), d)
-				r.Must(err)
-				maps.DeleteFunc(r.stored, func(p point, _ bool) bool { return p.key == key{s, p.t} && d.Start <= p.t && p.t < d.End })
-				r.requireLines()
+				r.disturbLines(r.ledger.series[1+r.World.Rand.IntN(len(r.ledger.series)-1)])
 			}
 			r.awaitRest()
-			// A hole in the first field costs each of the others a leaf or two of their ten, or the file one more clock.
-			saved := int64(3 * lineCount * (len(r.ledger.series) - 1))
-			if after := r.lineBytes(slice.Version4); after > before+saved/2 {
+			if after := r.lineBytes(slice.Version4); after > before+4*(256*45/8+300) { // a leaf of 45-bit times, and a tiny slice
 				r.World.Failf("%d bytes have become %d", before, after)
 			}
+			r.disturbLines(r.ledger.series[0]) // the others follow its clock
+			r.awaitRest()
 			r.requireLines()
 			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
 			r.awaitOffload(r.Any())
