@@ -27,6 +27,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [search-tuning](search-tuning.md) | What made the 90-day search cheaper, and what did not |
 | [sieves](sieves.md) | A summary that answers a long chart without its leaves |
 | [building-tiers](building-tiers.md) | Building tiers in half the time |
+| [links-and-arcs](links-and-arcs.md) | Steps, clamps and smooth curves in the sieve, and why not a tube |
 | [classic-costs](classic-costs.md) | What a dashboard off the grid still costs, and what serves smooth signals |
 | [grid-levels](grid-levels.md) | Store each step's picks in advance, in side files at the home replicas |
 | [warm-charts](warm-charts.md) | The processor's time for a chart whose bytes are in memory |
