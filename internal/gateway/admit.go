@@ -37,7 +37,7 @@ func (gw *Gateway) patience(cost admission.Cost) time.Duration {
 func (gw *Gateway) newLimiter(bytes int64) *limiter.Limiter {
 	l := limiter.New(gw.rt, time.Duration(gw.cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: bytes, Spare: gw.cfg.Spare})
 	l.Queue, l.Patience, l.Woken = gw.queue, gw.patience, gw.peers.Woken
-	l.Starved = func() time.Duration { return usualRounds * gw.peers.OwnDelay() }
+	l.Starved = func() time.Duration { return (usualRounds + 1) * gw.peers.OwnDelay() } // one for the cut
 	return l
 }
 

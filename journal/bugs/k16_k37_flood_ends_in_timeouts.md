@@ -66,7 +66,7 @@ The last cannot tell slow messages from distance, so on a distant cluster its ow
 A trace of seed 30017 showed that all of those were aimed at the wrong thing. The light load before the flood had already collapsed the cluster: one message took 2.5 s, and later 11 s, while pings gave up after 1.3 s.
 So a gateway's mean transit stood at 90 ms, it took two thirds of the nodes for down, and its queries' silence for an outage, in which nothing is refused. No reply can correct that, and by replies alone it is the same as a partition, which must not be called an overload.
 
-The rule: **silence is an outage only while a node's ping to itself is prompt, and otherwise a query starts only if four such trips fit in its timeout.** That ping counts from when it leaves, so it needs no reply. It is sent only after a ping to another node was late.
+The rule: **silence is an outage only while a node's ping to itself is prompt, and otherwise a query starts only if some such trips fit in its timeout.** That ping counts from when it leaves, so it needs no reply. It is sent only after a ping to another node was late.
 
 | Seeds 30001 to 30040 of the harsher flood | Late, median | Worst | Seeds over 6% |
 |---|---|---|---|
@@ -74,4 +74,18 @@ The rule: **silence is an outage only while a node's ping to itself is prompt, a
 | After | 0 | 6 | 0 |
 
 Of 300 fresh seeds, 50001 to 50300, none was over 6%. The worst had 22 late failures of 3,600, and 240 had none.
+That only refused well: the cluster stayed collapsed after the flood, on 16 seeds of 16. Nodes that seemed down were pinged, and their groups searched for leaders, and those calls alone filled the cores.
+So a starved node now also gives the others twice its own delay. The cluster then recovers on all 16, and answers some of the flood. More queries start, so more end late.
+
+| Trips that must fit | Harsher flood: late, median and worst | Answered, a seed | First flood: late in 24 seeds | Light loads with a refusal, of 200 |
+|---|---|---|---|---|
+| No ping to oneself | 163, 2,267 | 0 | 39 | 5 |
+| 4, with no more patience | 0, 22 | 0 | 39 | 5 |
+| 4 | 90, 129 | 16 | 3 | 5 |
+| **5: four rounds and the cut** | 57, 144 | 28 | | 5 |
+| 8: **lost** | 34, 63 | 35 | 1 | 13 |
+
+The row of five has 300 fresh seeds, 60001 to 60300, of which none was over 6%. The last and the third have 16. The light load is the one before the first flood, and its refusals were not traced.
+`TestCoresThatMessagesHaveFilledComeFreeAfterAFlood` has the recovery. None of this was run on real processes.
+
 It replaces none of the older rules, as those are for floods in which the gateway's own cores are free.

@@ -113,7 +113,7 @@ func (t *Table) Doubt(nodes ...cluster.NodeID) {
 	}
 }
 
-func (t *Table) patience() time.Duration { return tuning.PingPatience + t.transit.most() }
+func (t *Table) patience() time.Duration { return tuning.PingPatience + t.lag() }
 
 // ping starts one, unless one is under way or a node that is down has just had one. It needs t.mu.
 func (t *Table) ping(id cluster.NodeID, p *peer, now time.Duration) {

@@ -373,8 +373,11 @@ func (t *Table) Backlog() time.Duration {
 func (t *Table) Lag() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.transit.most()
+	return t.lag()
 }
+
+// lag needs t.mu. A starved node hears no answer in time to learn from, and its probes of the silent would keep it starved.
+func (t *Table) lag() time.Duration { return max(t.transit.most(), 2*t.ownDelay(t.rt.Now())) }
 
 // Starved reports whether messages have lately been held up so long that the machines must be short of cores.
 func (t *Table) Starved() bool {

@@ -43,7 +43,7 @@ func TestAFloodOfWhichNothingIsAnsweredStaysRefused(t *testing.T) {
 func TestAFloodOfWhichNothingIsAnsweredStaysRefusedWhateverTheSeed(t *testing.T) {
 	t.Parallel()
 	sim.Replay(t, func(seed uint64) sim.Result {
-		return simulateOn(seed, 12, 12, func(r *rig) { r.Must(r.floodFilledCores().wantFewLate(1)) })
+		return simulateOn(seed, 12, 12, func(r *rig) { r.Must(r.floodFilledCores().wantFewLate(6)) })
 	}, 30017, 30018, 30023, 30024, 30027, 30031)
 }
 
@@ -64,4 +64,19 @@ func (all outcomes) wantFewLate(percent int) error {
 		return nil
 	}
 	return all.wantNone("failed, and not by an early refusal", outcome.failedLate)
+}
+
+// Nodes that take their own full cores for the others' silence keep them full, with pings and searches for leaders.
+func TestCoresThatMessagesHaveFilledComeFreeAfterAFlood(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, 12, 12, func(r *rig) error {
+		r.floodFilledCores()
+		r.Sleep(10 * time.Second)
+		for range 5 {
+			if o := r.do(r.dashboard()); o.failed() {
+				return outcomes{o}.failures()
+			}
+		}
+		return nil
+	})
 }
