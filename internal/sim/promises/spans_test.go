@@ -205,7 +205,7 @@ func TestGridChartsOfOffloadedSpansNeedNoStore(t *testing.T) {
 func TestASpanIsOffloadedOnlyOnceItHasMerged(t *testing.T) {
 	t.Parallel()
 	size := shape{nodes: 6, groups: 1, windows: 1, window: oneWeek, filePoints: longFiles}
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
 			r.Must(r.store(r.someSeries(), -sixYears, 2*oneDay, 0))
@@ -222,7 +222,7 @@ func TestASpanIsOffloadedOnlyOnceItHasMerged(t *testing.T) {
 func TestOldSpansLeaveASmallDiskBeforeItFills(t *testing.T) {
 	t.Parallel()
 	size := shape{nodes: 12, groups: 4, windows: 1, window: oneWeek, filePoints: 1 << 16}
-	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			for _, s := range r.ledger.series {
 				r.Await(time.Minute, func() error { return r.store(s, -sixYears, oneDay/4, 0) })
