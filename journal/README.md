@@ -101,6 +101,8 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [cost-of-writes](cost-of-writes.md) | What is left of a write's cost and wait |
 | [million-series](million-series.md) | A million live series in 4 GiB |
 | [rows-of-devices](rows-of-devices.md) | Heads of device rows |
+| [coded-rows](coded-rows.md) | A row has only what it differs by from a reference, unless charts would pay |
+| [expected-keys](expected-keys.md) | Each key remembers the next, and a part lists its fields once |
 | [posts-in-doubt](posts-in-doubt.md) | A post is dropped only for a delete that is known to follow it and to name it |
 
 ## Backups

@@ -1,5 +1,5 @@
 # Heads of device rows
-Status: current, but rows are now [coded](coded-rows.md). It follows [head-layout](head-layout.md), whose fragments remain for small devices, and for rows that are taken apart.
+Status: current, but most rows are now [coded](coded-rows.md). It follows [head-layout](head-layout.md), whose fragments remain for small devices, and for rows that are taken apart.
 
 ## The problem
 

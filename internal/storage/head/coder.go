@@ -73,10 +73,7 @@ func (c *Coder) Add(place int, as series.Type, t []int64, values []byte) {
 		c.span, c.shared, c.t, c.lastTimes = span{t[0], t[len(t)-1]}, true, append(c.t, t...), 0
 	case !c.shared || !slices.Equal(t, c.t):
 		c.widen(t[0], t[len(t)-1])
-		c.shared, c.lastTimes = false, len(c.t)
-		for _, at := range t { // they are few, and a call would cost more
-			c.t = append(c.t, at)
-		}
+		c.shared, c.lastTimes, c.t = false, len(c.t), append(c.t, t...)
 	}
 	at, n := len(c.x), len(c.t)-c.lastTimes
 	c.x, c.order = lengthened(c.x, n)[:at+n], append(c.order, uint16(place))

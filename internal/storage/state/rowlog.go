@@ -62,7 +62,8 @@ func (w *Write) readStretches(all []stretch, data []byte) []stretch {
 		}
 		first, n := binary.Uvarint(own)
 		points, m := binary.Uvarint(own[n:])
-		st, ok := stretch{first: uint32(first), points: int(points), coded: form == codedForm}, false
+		st := stretch{first: uint32(first), points: int(points), coded: form == codedForm}
+		var ok bool
 		if st.coded {
 			st.row, st.name, ok = sequence.Read(own[n+m:])
 		} else {
