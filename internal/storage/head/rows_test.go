@@ -22,7 +22,7 @@ type testDevice struct {
 	model [20]map[int64]stored
 	bytes int
 
-	unit  int64  // of the times in a write
+	unit  int64  // of nearly all times
 	coded uint64 // rows before this index are plain, and if it is not zero some later ones
 	lines bool   // most rows have one time
 	named int    // rows that brought no reference
@@ -49,7 +49,7 @@ func (d *testDevice) write(index uint64, from, length int64) {
 		if !same {
 			times = nil
 			for range 1 + d.rng.IntN(1<<d.rng.IntN(5)) {
-				times = append(times, from+d.rng.Int64N(length)/d.unit*d.unit)
+				times = append(times, (from+d.rng.Int64N(length))/d.unit*d.unit+d.rng.Int64N(2000)/1999)
 			}
 			times = slices.Compact(slices.Sorted(slices.Values(times)))
 		}
