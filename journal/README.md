@@ -57,6 +57,8 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [upkeep](upkeep.md) | Seals, merges and tiers that hold up no write, over a week and not just an hour |
 | [merges-in-pieces](merges-in-pieces.md) | One scheduler of upkeep, and long merges that commit in pieces |
 | [slice-encoding](slice-encoding.md) | Packed leaves with checksums, decoded by vector loops |
+| [shared-clocks](shared-clocks.md) | Store a device's times once |
+| [higher-differences](higher-differences.md) | Differences of higher order for calculated values |
 | [grouped-columns](grouped-columns.md) | A width for each 16 fields, stepwise where smaller |
 | [own-cache](own-cache.md) | Direct reads into a cache that prefers summaries, in place of mapped files |
 | [head-layout](head-layout.md) | Unsealed points are columns with shared times |
