@@ -12,7 +12,7 @@ mutant unpinned-copies query/cache/runs.go ' || run.pins > 0' '' ./internal/gate
 mutant few-long-are-a-flood admission/limiter/capacity.go 'fewAmong = 3' 'fewAmong = 3000' ./internal/admission -run FewLong
 mutant hanging-ends-overload admission/limiter/limiter.go '!p.class().overloaded(now) && ' '' ./internal/admission -run WhoseQueriesHang
 mutant repaid-at-another-price admission/limiter/permit.go 'pay(p.unit()' 'pay(p.req.Cost.Work()' ./internal/admission -run NewKinds
-mutant age-counts-nothing admission/gate/usage.go 'max(f.waiters[0].born, now-wholeUse/2)' 'now' ./internal/admission -run AnOldLongChart
-mutant age-counts-for-ever admission/gate/usage.go 'max(f.waiters[0].born, now-wholeUse/2)' 'f.waiters[0].born' ./internal/admission -run NoOldFlood
+mutant age-counts-nothing admission/gate/usage.go 'max(f.born(), now-wholeUse/2)' 'now' ./internal/admission -run AnOldLongChart
+mutant age-counts-for-ever admission/gate/usage.go 'max(f.born(), now-wholeUse/2)' 'f.born()' ./internal/admission -run NoOldFlood
 mutant undecided-waits-for-pulses replication/control/majority.go 'host.WaitDecided(' 'host.WaitApplied(' ./internal/sim/overload -run EntryUndecided
 mutant submit-may-wait storage/paged/async_linux.go 'readFlags: unix.RWF_NOWAIT, ' '' ./internal/storage/paged -run HoldsNoThread

@@ -222,9 +222,11 @@ func (g *Gate) next(now time.Duration) (next *flow) {
 }
 
 func compareInClass(a, b *flow) int {
-	return cmp.Or(cmp.Compare(a.address.Amount, b.address.Amount), cmp.Compare(a.held, b.held),
-		cmp.Compare(a.waiters[0].born, b.waiters[0].born))
+	return cmp.Or(cmp.Compare(a.address.Amount, b.address.Amount), cmp.Compare(a.held, b.held), cmp.Compare(a.born(), b.born()))
 }
+
+// born returns when the query of its first waiter began.
+func (f *flow) born() time.Duration { return f.waiters[0].born }
 
 // class takes any, as it is another node that names it.
 func (f *flow) class() admission.Class { return min(f.key.Class, admission.Classes-1) }

@@ -56,5 +56,5 @@ func (g *Gate) rank(c admission.Class) int64 {
 // deadline is when a flow's first query began, plus its class's rank in time. Without the age, the long charts of a burst
 // would go last in every round. It counts only up to half of all use, so no old flood passes a class that has used little.
 func (g *Gate) deadline(f *flow, now time.Duration) time.Duration {
-	return max(f.waiters[0].born, now-wholeUse/2) + time.Duration(g.rank(f.class())*wholeUse.Microseconds()/whole)*time.Microsecond
+	return max(f.born(), now-wholeUse/2) + time.Duration(g.rank(f.class())*wholeUse.Microseconds()/whole)*time.Microsecond
 }
