@@ -56,6 +56,9 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [storage-layout](storage-layout.md) | Weekly windows, tiered compaction, and copies that are pulled |
 | [upkeep](upkeep.md) | Seals, merges and tiers that hold up no write, over a week and not just an hour |
 | [merges-in-pieces](merges-in-pieces.md) | One scheduler of upkeep, and long merges that commit in pieces |
+| [merges-by-the-clock](merges-by-the-clock.md) | Periods in place of a bound on runs, and files that end at round series |
+| [merges-on-each-holder](merges-on-each-holder.md) | Holders merge their own copies and compare checksums, but tiers are sent |
+| [giving-way-to-bursts](giving-way-to-bursts.md) | Seals, merges and repairs pause while queries queue |
 | [slice-encoding](slice-encoding.md) | Packed leaves with checksums, decoded by vector loops |
 | [shared-clocks](shared-clocks.md) | Store a device's times once |
 | [higher-differences](higher-differences.md) | Differences of higher order for calculated values |
