@@ -142,6 +142,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [stated-membership](stated-membership.md) | The seeds say where a cluster is, and whether a node is alone |
 | [rolling-upgrades](rolling-upgrades.md) | One version for the cluster, and messages that may grow |
 | [dropping-old-versions](dropping-old-versions.md) | Upgrades roll only from cluster version 6, and older clusters stop as a whole |
+| [spans](spans.md) | Neighbouring windows share holders, and old ones merge into slices of 4, 16 or 64 |
 | [formats-of-version-7](formats-of-version-7.md) | Spans, shared clocks, merges on each holder and coded rows, designed together |
 | [formats-of-version-6](formats-of-version-6.md) | The entries and fields that the fixes of 0.6.1 need |
 | [formats-of-version-5](formats-of-version-5.md) | The log, manifest and placement formats, designed once for all of 0.6.0 |

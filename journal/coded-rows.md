@@ -38,7 +38,7 @@ The leader's check took 41 ns a point for `lines`, as before, but 72 for `scada`
 
 ## Which rows are coded
 
-With all rows coded, dashboards of 200 unrelated series over the last five minutes took 1.09 times the CPU for `mixed` and 1.06 for `scada`. Over the last hour they took 1.09 and 1.00. Those are single runs, side by side. We had allowed 1.05.
+With all rows coded, dashboards of 200 unrelated series over the last five minutes took 1.09 times the CPU for `mixed` and 1.06 for `scada`. Over the last hour they took 1.09 and 1.00. We had allowed 1.05. Those are single runs of four clusters on three cores, which we later saw differ by a tenth with no cause. The head's share of such a dashboard, a fifth to a third, and the table above give about the same.
 
 Writes were measured by `experiments/waysin` on three nodes with TLS, with a last seal, on a quiet host. These are medians of three runs in turn, with [the parser](expected-keys.md) too, and nothing else changed.
 
@@ -56,6 +56,17 @@ Writes were measured by `experiments/waysin` on three nodes with TLS, with a las
 
 So a row whose fields share their times gains everywhere, and any other trades CPU for bytes. Dashboards come first, so **a row with times of its own is coded only if it is over ten minutes old**. A backfill is sealed before many charts meet it.
 Live `mixed` therefore still logs 8.1 bytes a point, where 4.7 is possible. `liveAge` in `internal/storage/home` decides that.
+
+These are with that rule, over the build before, side by side on the busy host.
+
+| | CPU | Runs |
+|---|---|---|
+| Dashboards of five minutes: `lines`, `mixed` | 0.98, 1.02 | One, of four clusters on two cores |
+| Of an hour, likewise | 1.06, 1.12 | The same |
+| Of an hour, `mixed`, each cluster on a core of its own | 1.00, 1.00, 1.00 | Three |
+| `mixed`, collectors | 1.01, 1.01, 1.07 | Three, ranked |
+| `mixed`, remote write | 1.01, 0.98, 0.99 | Three, ranked |
+| A backfill of 25 `scada` turbines | 1.09, for 0.88 of the bytes | One |
 
 ## Wrong guesses
 
