@@ -39,7 +39,7 @@ The first two rows' build also had the [frames that lost](one-loop.md#the-steps-
 
 So a lightly loaded cluster uses up to six times the CPU, by design, and makes about ten times the syncs. A figure for points a CPU-second means something only near saturation.
 
-A backfill took 3.2, 3.7 and 3.6 s against 3.2, 3.4 and 3.5, and 6 to 20% more CPU. Its neighbours on the host were busier in the new build, and that also had new merges, so the cause is not known.
+A backfill took 672, 634 and 711 ns a point, against 618, 605 and 589 in 0.6.1. Pacing is not the cause: with the tick held at 96 ms the same build took 682, 624 and 723.
 
 ## Beside dashboards
 
@@ -51,7 +51,18 @@ I had thought that a query's wait for a core would be sign enough. With 60 dashb
 | Paced, at 60% | 5.6; 5.9; 10.5 | 27; 17; 57 | 14 to 20 |
 
 In three more pairs on a still busier host, the p99 was 35, 87 and 118 ms against 45, 58 and 75, and the median was 0.1 to 4.7 ms worse. So a node that serves queries now keeps to 30%.
-That has not been timed.
+With that, on a quiet host, three nodes of two cores beside 3,000 posts a second, in turn with 0.6.1 and without TLS:
+
+| ms | 0.6.1 | Now | Now, with the tick held at 96 ms |
+|---|---|---|---|
+| 40 dashboards a second: their p99 | 14.6; 10.7; 11.7 | 9.3; 9.7; 11.4 | 9.5; 11.1; 9.4 |
+| Posts' p50, and p99 | 73 to 75; 122 | 23 to 25; 63 to 96 | 71 to 74; 122 |
+| Posts' p99 while a node is killed | 301; 302; 329 | 252; 288; 236 | |
+| 300 dashboards a second: their p99 | 11.4; 11.9; 9.8 | 10.7; 10.9; 11.6 | 11.1; 11.6; 11.2 |
+| Posts' p50, and p99 | 72 to 76; 123 | 71 to 73; 122 | 72; 121 |
+
+The dashboards' median was 4.7 to 5.7 ms in all. They have 200 series of two minutes, and longer ones were not tried. At the longest tick a post's p99 is still over 100 ms.
+The same build had a p50 of 15.4, 11.2 and 14.2 ms at 10,000 even posts a second, and a p99 of 24 to 41. Near saturation nothing was measured: with 25,000 senders `waysin` itself failed, with either build.
 
 ## The timers
 
