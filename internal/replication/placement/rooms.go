@@ -33,7 +33,8 @@ func (r Rooms) fairShares(nodes []cluster.NodeID, bytes float64) (fair map[clust
 		if fullness*room(n) >= level {
 			break
 		}
-		fair[n], bytes = fullness*room(n), bytes-fullness*room(n)
+		fair[n] = float64(fullness * room(n))
+		bytes -= fair[n]
 	}
 	return fair, level
 }
@@ -46,6 +47,6 @@ func (b *balancer) heed(rooms Rooms) {
 	}
 	b.mean, b.slack = level, (evenEnough-1)*level // the holders of the neighbouring spans cannot take their part
 	for n, bytes := range fair {
-		b.load[n] += tooFull * (level - bytes)
+		b.load[n] += float64(tooFull * (level - bytes))
 	}
 }
