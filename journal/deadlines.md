@@ -53,4 +53,6 @@ The paused node led the control group, and had just sent an entry. Its followers
 | That, and they skip the leader's turn to campaign | 82 to 279. The first one asks before the others have doubted |
 | **They send a ping of their own, of 40 ms**, 19 seeds | 109 to 138 |
 
+On real processes we saw the fault twice before the change, with waits of 252 and 278 ms. In eleven runs after it no pause met such an entry, so the gain is measured only in the simulation.
+
 We first meant to have the followers commit the entry themselves, as a majority has it. **That gives wrong answers.** A leader that is only slow may not have heard their acknowledgements, and would answer a later read with the older cut. An election is always safe.

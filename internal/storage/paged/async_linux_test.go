@@ -3,6 +3,7 @@ package paged
 import (
 	"os"
 	"os/exec"
+	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -15,7 +16,7 @@ func TestAReadThatWouldWaitHoldsNoThread(t *testing.T) {
 	if trip == nil {
 		t.Skip("this system allows no asynchronous reads")
 	}
-	writer := exec.Command("sleep", "20")
+	writer := exec.Command("sleep", "10")
 	pipe, err := writer.StdoutPipe()
 	if err == nil {
 		err = writer.Start()
@@ -31,6 +32,12 @@ func TestAReadThatWouldWaitHoldsNoThread(t *testing.T) {
 	}
 	q, ended := &request{buffers: [][]byte{make([]byte, 8)}, size: 8}, make(chan struct{})
 	trip.handles, trip.requests, trip.then = append(trip.handles, h), append(trip.requests, q), func() { close(ended) }
+	runtime.LockOSThread() // for good, so the thread and its mask end with the test
+	var preemption unix.Sigset_t
+	preemption.Val[0] = 1 << (unix.SIGURG - 1) // it would end a wait for a pipe, unlike one for a disk
+	if err := unix.PthreadSigmask(unix.SIG_BLOCK, &preemption, nil); err != nil {
+		t.Fatal(err)
+	}
 	processAsync().submit(trip)
 	<-ended
 	ready := []unix.PollFd{{Fd: int32(h.fd)}}
