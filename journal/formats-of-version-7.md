@@ -15,9 +15,9 @@ Both need new bytes on disk. A cluster should rewrite its history once, so they 
 | | A new window is born on the holders of its span of four, so sharing holders moves no new data |
 | | A series' runs merge into the longest span that has been over for twice its length, lasts under an eighth of the series' retention, and leaves a run of bounded size. So sparse series reach 64 windows, and dense ones stop at 4 or 1 |
 | Plans | A query pays for a piece, which is the neighbouring runs that one node reads, and only a few bytes for each further run. That holds whether or not the runs have been merged yet |
-| Merges | Within a window, runs merge when an hour, half a day and the window have passed. A merge is a pure function of its inputs, so each holder makes its own copy. The leader lists the checksum that enough holders report, and any other holder copies the file |
+| Merges | Within a window, runs merge when a [period](merges-by-the-clock.md) has passed. A merge is a pure function of its inputs, so each holder makes its own copy. The leader lists the checksum that enough holders report, and any other holder copies the file. Tiers are dear, so a merge with tiers is made once and sent |
 | Clocks | A leaf's times are either its own, or rows of a column of times that the file stores once. The writer finds that from the times alone, so the file knows nothing of devices, and a run that is copied out of it stands alone |
-| Summaries | A summary names a point by its row only where the chart reads that part of the clock anyway. Otherwise it carries the time |
+| Summaries | A summary carries its points' times, since a long chart does not read the clock |
 | Rows | The log has a device's fields once, and its lines as rows of values. An entry's meaning depends only on the replicated state at its index |
 | Checkpoints | Points that the log still has are not written again |
 | Levels | A file of levels covers a list of slices. Such files merge by size, and lose their fine steps with age |
@@ -30,11 +30,11 @@ Everything below is read always, and written only at cluster version 7. Until th
 
 | Thing | In version 7 |
 |---|---|
-| Slice file | One new version, 4, for clocks, differences of higher order, new summaries, and a flag for runs that have a float |
-| A listed slice | Gains its span's length as a last field. Zero means one window, as in every older entry, manifest and backup |
-| Older slices | Are rewritten by the merges that already rewrite old formats, latest first, and in the same merge as their span if that is due. An offloaded slice is never fetched for its format alone |
-| Kinds of entry | 80 to 84 for spans, 85 to 89 for merges, 90 to 94 for rows, 95 to 99 for checkpoints |
-| Write batch | One new version, 7, for coded rows |
+| Slice file | One new version, 4, for clocks, differences of higher order, links and arcs |
+| A listed slice | Gains its span's length and its format as last fields. Zero means what it did in every older entry, manifest and backup |
+| Older slices | Are rewritten by the merges that already rewrite old formats, latest first, and in the same merge as their span if that is due. An offloaded slice is fetched for a span, but never for its format alone |
+| Entries | New last fields, and no new kind |
+| Write batch | One new version, 7, which lists the fields of its lines once. A `Write` may have coded rows |
 | State, manifests, backups | New keys and last fields. A backup that has any of this is refused by a cluster at version 6 |
 | Log segments | May be reused, with a salt in each checksum |
 
@@ -49,3 +49,13 @@ Stale markers and text are series like any other, so spans and clocks carry them
 | Every summary by row | The estimate is 1.9 bytes a point for lines. But 90 days of a jittered clock at 1 Hz are 24 MB, and a chart of one sensor reads 0.9 MB today. It would have to read that clock, or 1,500 scattered leaves of it |
 | Holders that follow a span's age, with no merge | Each step would copy all history, and leave as many files |
 | An entropy coder; erasure coding | Measured before: 7 to 14% of the disk for charts that cost two to three times as much; no margin when a zone is lost |
+
+## What building it changed
+
+| We had planned | What we found |
+|---|---|
+| Merges each hour and half day | Live dashboards paid for the runs, so the periods are a quarter of the window and fifths of that |
+| Every merge on each holder | Three builds of a tier cost more than sending one |
+| Summaries by row wherever the chart reads the clock | None was built. So lines take 2.9 bytes a point with their tiers, and the aim was 2.0 |
+| Rows coded against the device's last one | A named [reference](coded-rows.md) needs no chain. Live rows whose fields have their own times stay plain, as dashboards paid for their coding |
+| A flag for runs that have a float | Not built, so [an integer can still need the store](bugs/integer_needs_offload_store.md) |
