@@ -62,6 +62,7 @@ func TestOnARealCluster(t *testing.T) {
 
 	t.Run("answers are exact beside live writes and faults", func(t *testing.T) {
 		faulty := o
+		faulty.Fleet = mustFleet(t, "wide", 2) // a turbine of scada has outages, in which it writes nothing
 		faulty.Faults = []Fault{{pause, busiestNode}, {kill, 1}}
 		report, err := Run(t.Context(), target, faulty)
 		if err != nil || report.Err() != nil {

@@ -43,9 +43,8 @@ for (const settings of ["method=m4", "method=m4&gaps=1h", "method=lttb-time"]) {
   pageTest(`200 series fit over 2,000 slices, on one snapshot, with ${settings}`, async (page, charts) => {
     page.setDefaultTimeout(100_000);
     // Whether one request would do depends on how far the slices have merged, so the first is always refused.
-    await page.route("**/chart", (route) => route.fulfill({ status: 422, json: { code: "over_budget", message: "" } }), {
-      times: 1,
-    });
+    const refusal = { status: 422, json: { code: "over_budget", message: "" } };
+    await page.route("**/chart", (route) => route.fulfill(refusal), { times: 1 });
     await page.goto(`/#panel={_measurement="plant"}&from=now-90d&${settings}`);
     await assertWhole(page, /^200 series · 1,2[78]\d,\d00 raw points/);
     const asked = charts.map((chart) => chart.postDataJSON());
