@@ -30,17 +30,56 @@ func TestSievesChangeNoPick(t *testing.T) {
 				}
 				rng := rand.New(rand.NewPCG(uint64(seed*parts+part), 2))
 				times, values := siftable(rng, 600+rng.IntN(6000))
-				checkSifted(t, fmt.Sprint("seed ", seed), &w, rng, times, values)
+				checkSifted(t, fmt.Sprint("seed ", seed), &w, rng, times, values, false)
 			}
 		})
 	}
 }
 
-func TestLinksChangeNoPick(t *testing.T) { checkSiftedSeeds(t, slicetest.Straight) }
+func TestLinksChangeNoPick(t *testing.T) { checkSiftedSeeds(t, slicetest.Straight, false) }
 
-func TestArcsChangeNoPick(t *testing.T) { checkSiftedSeeds(t, slicetest.Smooth) }
+func TestArcsChangeNoPick(t *testing.T) {
+	checkSiftedSeeds(t, func(rng *rand.Rand, n int) ([]int64, []float64) {
+		if rng.IntN(3) == 0 {
+			return siftable(rng, n)
+		}
+		return slicetest.Smooth(rng, n)
+	}, true)
+}
 
-func checkSiftedSeeds(t *testing.T, draw func(*rand.Rand, int) ([]int64, []float64)) {
+// Outages leave the running sums of times so vague that a mean may seem to lie before its anchor.
+func TestStepsBetweenOutagesChangeNoPick(t *testing.T) {
+	checkSiftedSeeds(t, func(rng *rand.Rand, n int) ([]int64, []float64) {
+		times, values := make([]int64, n/3), make([]float64, n/3)
+		hold, burst := 5+rng.IntN(12), 8<<rng.IntN(4)
+		for i := 1; i < len(times); i++ {
+			times[i], values[i] = times[i-1]+1e9, values[i-1]
+			if rng.IntN(burst) == 0 {
+				times[i] += 1e9 << rng.IntN(16)
+			}
+			if i%hold == 0 {
+				values[i] = float64(rng.IntN(20))
+			}
+		}
+		return times, values
+	}, false)
+}
+
+// An edge often cuts off spikes on both sides of the line, and the pick may then be in either side's detail.
+func TestSpikesOnBothSidesChangeNoPick(t *testing.T) {
+	checkSiftedSeeds(t, func(rng *rand.Rand, n int) ([]int64, []float64) {
+		times, values := make([]int64, n), make([]float64, n)
+		for i := range times {
+			times[i], values[i] = int64(i)*1e9, rng.NormFloat64()
+			if i%97 < 2 {
+				values[i] = float64(i%2*2-1) * (6 + rng.Float64())
+			}
+		}
+		return times, values
+	}, false)
+}
+
+func checkSiftedSeeds(t *testing.T, draw func(*rand.Rand, int) ([]int64, []float64), arcs bool) {
 	const parts = 4
 	for part := range parts {
 		t.Run(fmt.Sprint(part), func(t *testing.T) {
@@ -52,7 +91,7 @@ func checkSiftedSeeds(t *testing.T, draw func(*rand.Rand, int) ([]int64, []float
 				}
 				rng := rand.New(rand.NewPCG(uint64(seed*parts+part), 5))
 				times, values := draw(rng, 600+rng.IntN(6000))
-				checkSifted(t, fmt.Sprint("seed ", seed), &w, rng, times, values)
+				checkSifted(t, fmt.Sprint("seed ", seed), &w, rng, times, values, arcs)
 			}
 		})
 	}
@@ -140,7 +179,7 @@ func FuzzSieves(f *testing.F) {
 			}
 		}
 		if len(values) == len(times) && !math.IsInf(slices.Max(values)-slices.Min(values), 0) {
-			checkSifted(t, "input", new(Worker), rng, times, values)
+			checkSifted(t, "input", new(Worker), rng, times, values, seed%4 == 3)
 		}
 	})
 }
@@ -174,7 +213,8 @@ func siftable(rng *rand.Rand, n int) ([]int64, []float64) {
 }
 
 // sifted cuts points into runs, most with sieves for buckets of about so many points, and deals them out to shards.
-func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (all []shard) {
+// With arcs, half of the sieves are of those.
+func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int, arcs bool) (all []shard) {
 	shape := slice.Sieve{Points: points, Nanos: int64(min(uint64(t[len(t)-1]-t[0])/uint64(len(t)), 1<<50)) * int64(points)}
 	for i := 0; i < len(t); {
 		j := min(len(t), i+1+rng.IntN(len(t))+600*rng.IntN(4))
@@ -196,7 +236,7 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (
 				if s.runs[k].Len()%4 > 0 { // the others are as release 0.6.1 writes them
 					s.runs[k] = inVersion4(tb, &s.runs[k])
 				}
-				shape.Arcs = s.runs[k].Len()%4 == 3
+				shape.Arcs = arcs && s.runs[k].Len()%2 == 1
 				coarse := slice.Sieve{Points: 3 * shape.Points, Nanos: 3 * shape.Nanos, BlockBits: shape.BlockBits, Arcs: shape.Arcs}
 				var err error
 				s.runs[k], err = sift.Run(&s.runs[k], shape, coarse)
@@ -228,9 +268,9 @@ func inVersion4(tb testing.TB, run *slice.Run) slice.Run {
 	return noError(noError(slice.Open(b.Finish())).Run(1))
 }
 
-func checkSifted(t *testing.T, name string, w *Worker, rng *rand.Rand, times []int64, values []float64) {
+func checkSifted(t *testing.T, name string, w *Worker, rng *rand.Rand, times []int64, values []float64, arcs bool) {
 	points := 4 + rng.IntN(1<<(2+rng.IntN(6)))
-	all, first, last, n := sifted(t, rng, times, values, points), times[0], times[len(times)-1], len(times)
+	all, first, last, n := sifted(t, rng, times, values, points, arcs), times[0], times[len(times)-1], len(times)
 	if rng.IntN(5) == 0 {
 		times, values = punch(t, rng, all, times, values)
 	}
