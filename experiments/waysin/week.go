@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -78,6 +79,12 @@ func liveWeek(ctx context.Context, turbines *fleet.Fleet) error {
 	}
 	for _, later := range []time.Duration{time.Minute, 20 * time.Minute, 2 * time.Hour} { // for merges that wait for the clock
 		clock.set(end + int64(later))
+		for _, s := range senders { // a window ends only once the next has points
+			s.stored = end + int64(later-10*time.Second)
+		}
+		if err := errors.Join(postUpTo(ctx, senders, end+int64(later)), c.seal(ctx)); err != nil {
+			return err
+		}
 		c.awaitRest(lastRest / 4)
 	}
 	c.awaitRest(lastRest)
