@@ -33,10 +33,15 @@ func (gw *Gateway) patience(cost admission.Cost) time.Duration {
 	return gw.peers.PerCore(cost.Cores) + cost.Disk + 4*gw.peers.Lag() + 16*gw.peers.Backlog() + gw.queue(cost.Class())
 }
 
+// wasAway reports whether this node has just been paused or started. Its clients' requests then come all at once.
+func (gw *Gateway) wasAway() bool {
+	return gw.peers.Woken() || gw.cfg.Starting != nil && gw.cfg.Starting()
+}
+
 // newLimiter returns one whose queries may hold so much memory.
 func (gw *Gateway) newLimiter(bytes int64) *limiter.Limiter {
 	l := limiter.New(gw.rt, time.Duration(gw.cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: bytes, Spare: gw.cfg.Spare})
-	l.Queue, l.Patience, l.Woken = gw.queue, gw.patience, gw.peers.Woken
+	l.Queue, l.Patience, l.Woken = gw.queue, gw.patience, gw.wasAway
 	l.Starved = func() time.Duration { return (usualRounds + 1) * gw.peers.OwnDelay() } // one for the cut
 	return l
 }

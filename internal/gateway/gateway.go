@@ -54,6 +54,8 @@ type Home interface {
 type Config struct {
 	// Used, if set, is told the time that a client's queries have taken on the workers' cores and disks.
 	Used func(client string, cores, disk time.Duration)
+	// Starting, if set, reports whether this node has only just come to serve. It must not wait.
+	Starting func() bool
 
 	Runtime     sched.Runtime
 	Net         rpc.Network

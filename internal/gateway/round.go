@@ -47,7 +47,7 @@ func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) 
 	}
 	q.storeLost = q.far && isTimeout(err)
 	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && !q.far && (late.Queued > q.timeout()/4 || q.permit.Crowded()) &&
-		late.LastFailure == nil && len(q.gw.peers.Silent(late.Needed)) == 0 && !q.permit.Hindered() && !q.gw.peers.Woken() {
+		late.LastFailure == nil && len(q.gw.peers.Silent(late.Needed)) == 0 && !q.permit.Hindered() && !q.gw.wasAway() {
 		return cluster.Errorf(cluster.Overloaded, "the nodes that have the data were too busy to finish within the timeout; try again shortly")
 	}
 	return err

@@ -280,7 +280,7 @@ func Open(cfg Config) (*Node, error) {
 		},
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: homeGroups{n.Home, n.Leaders}, Caches: caches,
 		Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
-		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare,
+		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare, Starting: n.Control.Starting,
 	})
 	n.Backups, n.offload = n.newBackups(peers, disk), n.newOffload(peers)
 	methodActivity.Handle(cfg.Net, n.serveActivity)

@@ -24,3 +24,4 @@ mutant starved-starts admission/limiter/queue.go 'case p.isFutile(now):' 'case f
 mutant starved-is-outage admission/limiter/outage.go 'if l.starved() > 0 || l.stalls' 'if l.stalls' ./internal/admission -run StarvedGateway
 mutant starved-unnoticed net/liveness/ping.go 't.pingSelf(t.rt.Now())' '' ./internal/sim/overload -run NothingIsAnsweredStaysRefusedWhatever
 mutant starved-stays-starved net/liveness/table.go '2*t.ownDelay(t.rt.Now())' '0' ./internal/sim/overload -run ComeFreeAfterAFlood
+mutant start-is-debt gateway/admit.go 'gw.cfg.Starting != nil &&' 'false &&' ./internal/sim/overload -run ARestartOfAllNodes

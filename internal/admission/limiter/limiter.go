@@ -53,7 +53,7 @@ type Limiter struct {
 	Queue func(admission.Class) time.Duration
 	// Patience, if set, returns how long a step of a request may now take. One that takes StuckAfter longer hangs. It must not wait.
 	Patience func(admission.Cost) time.Duration
-	// Woken, if set, reports whether this node has just been paused, which is an outage for its clients. It must not wait.
+	// Woken, if set, reports whether this node has just been paused or started, which is an outage for its clients. It must not wait.
 	Woken func() bool
 	// Starved, if set, returns how long all of a request's messages would wait for this node's own cores, or zero if
 	// those are not full. It must not wait.

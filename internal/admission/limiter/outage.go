@@ -92,7 +92,7 @@ func (l *Limiter) outage(now time.Duration) bool {
 
 // starved returns what Limiter.Starved does. While it is not zero, silence is a queue and no outage.
 func (l *Limiter) starved() time.Duration {
-	if l.Starved == nil {
+	if l.Starved == nil || l.Woken != nil && l.Woken() { // a node that wakes or starts has much to do at once
 		return 0
 	}
 	return l.Starved()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -52,6 +53,7 @@ type Client struct {
 	clock         sharedClock
 	pacing        pacing
 	majorityReads prometheus.Counter
+	settledAt     atomic.Int64 // see Starting
 	readTime      atomic.Int64 // a moving mean of the nanoseconds in which the leader has answered reads
 	sparingTill   atomic.Int64 // a time.Duration; see read
 
@@ -303,6 +305,9 @@ func (c *Client) hear(n *news) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !c.contacted {
+		c.settledAt.Store(int64(c.cfg.Runtime.Now() + tuning.Calm))
+	}
 	c.contacted, c.contact = true, c.cfg.Runtime.Now()
 	// Committed cuts form a chain, so the later of two is also the greater in dictionary order.
 	if slices.Compare(n.Cut, c.cut) > 0 {
@@ -332,4 +337,10 @@ func (c *Client) Silences(ctx context.Context) ([]int64, error) {
 		return nil, err
 	}
 	return s.Nanos, nil
+}
+
+// Starting reports whether the control leader has not yet answered this process, or did so first a moment ago. It takes no lock.
+func (c *Client) Starting() bool {
+	at := time.Duration(c.settledAt.Load())
+	return at == 0 || c.cfg.Runtime.Now() < at
 }

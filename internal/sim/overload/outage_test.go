@@ -211,3 +211,26 @@ func agentWrites(lines int) func() request {
 		return request{"agent", "/write", body.String()}
 	}
 }
+
+// Nodes that start together are short of cores and have no leader, and their clients have been waiting.
+func TestChartsThatMeetARestartOfAllNodesAreNoOverload(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, 5, 16, func(r *rig) error {
+		r.loadHistory()
+		shared := sim.NewCores(2)
+		shared.Message = 2 * time.Millisecond
+		for i, m := range r.Machines {
+			m.Kill()
+			r.cores[i] = shared
+		}
+		for _, m := range r.Machines {
+			m.Start()
+		}
+		for _, m := range r.Machines {
+			for r.running[m.Process] == nil {
+				r.Sleep(time.Millisecond)
+			}
+		}
+		return r.send(time.Second, 150, r.dashboard).wantNone("were refused as overloaded", outcome.overloaded)
+	})
+}
