@@ -20,7 +20,7 @@ Two sums made that happen just where it could not fit:
 | Copies leave at most 4 MiB | 6 of 46 | |
 | Both | 0 of 388 | Copies can then take what the chart's own messages need |
 | Plan the series again, and copies leave what is owed | 1 of 42 | The chart ran out of bytes after a new plan. Its guesses took no notice of what was left |
-| The same, with the bills and guesses of [long-plans](long-plans.md) | 0 of 1,707. Four more were refused as `overloaded`, on four crowded cores | Chosen. Four weeks shared their holders by then too, so the last gain is not this change's alone |
+| The same, with the bills and guesses of [long-plans](long-plans.md) | 0 of 3,449. Six more were refused as `overloaded`, on four crowded cores | Chosen. Four weeks shared their holders by then too, so the last gain is not this change's alone |
 
 ## The rule
 
