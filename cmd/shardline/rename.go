@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/shardline/shardline/client"
@@ -67,7 +66,8 @@ func (c *renameCommand) change() (*rename.Change, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--%w", err)
 	}
-	change.Start, change.End = client.Nanos(times.Start), client.Nanos(times.End)
+	// These are dates, since small nanoseconds would be refused as a slip.
+	change.Start, change.End = client.At(time.Unix(0, times.Start)), client.At(time.Unix(0, times.End))
 	return change, nil
 }
 
@@ -85,18 +85,12 @@ func (c *renameCommand) spell(change *rename.Change) string {
 		}
 	}
 	if c.Start.bound().Given {
-		args = append(args, "--start="+string(spellTime(change.Start)))
+		args = append(args, "--start="+string(change.Start))
 	}
 	if c.End.bound().Given {
-		args = append(args, "--end="+string(spellTime(change.End)))
+		args = append(args, "--end="+string(change.End))
 	}
 	return ask.ShellLine(args)
-}
-
-// spellTime turns nanoseconds into a date, since small ones would be refused as a slip.
-func spellTime(nanos client.Time) client.Time {
-	t, _ := strconv.ParseInt(string(nanos), 10, 64) // change made it
-	return client.At(time.Unix(0, t))
 }
 
 // learn tells the change what it must know of the cluster.
