@@ -6,7 +6,8 @@ mutant span-strays storage/upkeep/span_rule.go 'p.stray = true' '_ = p' ./intern
 mutant span-clip storage/holder/merge.go 'max(first, m.Clip.First), m.Clip.Last' 'first, m.Clip.Last' ./internal/sim/promises -run ADenseLoadLeaves
 mutant span-late-points storage/state/spans.go 'span := sf.among(series, window)' 'span := cluster.OneWindow(window)' ./internal/sim/promises -run LatePointsAreSealedAmong
 mutant span-retention storage/upkeep/span_rule.go ' || r.outlasts(span, r.keepNanos(series))' '' ./internal/sim/promises -run AShorterRetentionFreesPart
-mutant span-before-offload storage/upkeep/spans.go 'if w == nil || !w.pending() ||' 'if true || !w.pending() ||' ./internal/sim/promises -run ASpanIsOffloadedOnly
+mutant span-before-offload storage/upkeep/spans.go 'if w == nil || !w.holdsBackWindows() ||' 'if true ||' ./internal/sim/promises -run ASpanIsOffloadedOnly
+mutant span-rests storage/upkeep/spans.go 'if w.holdsBackWindows() { // else' 'if true { // else' ./internal/storage/home -run LeaveSpaceForLiveWrites
 mutant span-shelved storage/state/shelved.go 'rest = nil' 'return' ./internal/storage/state
 mutant span-small-disk storage/repair/balance.go 'rooms[t.Nodes[i].ID] = reply.Bytes' '_ = i' ./internal/sim/promises -run OldSpansLeaveASmallDisk
 mutant span-overdue storage/upkeep/window.go 'w.overdue = leaves &&' 'w.overdue = false &&' ./internal/sim/promises -run SteadyLateWritesAreOffloaded

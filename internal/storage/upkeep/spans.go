@@ -105,6 +105,8 @@ func (w *widest) pending() bool {
 	return len(w.suspects) > 0 && (w.working || w.cleared < w.clues.added)
 }
 
+func (w *widest) holdsBackWindows() bool { return w.pending() && w.failures < mostFailures }
+
 // observeSpans follows observe. It marks the widest spans whose clues may no longer hold.
 func (s *Scheduler) observeSpans() {
 	sp, l, now := &s.spans, s.Layout(), s.Runtime.Now()
@@ -161,7 +163,7 @@ func keepsOf(rules []state.Rule) (least int64, hash uint64) {
 // unsettled, so that they are neither shelved nor offloaded.
 func (s *Scheduler) awaitsSurvey(window *window) bool {
 	w := s.spans.find(window.id.First)
-	if w == nil || !w.pending() || w.failures >= mostFailures || !s.spans.rule.matters(window.id) {
+	if w == nil || !w.holdsBackWindows() || !s.spans.rule.matters(window.id) {
 		return false
 	}
 	return w.working || window.added > w.cleared && !window.overdue
@@ -280,7 +282,7 @@ func (s *Scheduler) replanWindows(w *widest) {
 func (s *Scheduler) publishDue() {
 	due := map[cluster.FileID]bool{}
 	for _, w := range s.spans.all {
-		if w.pending() && w.failures < mostFailures {
+		if w.holdsBackWindows() {
 			for _, id := range w.suspects {
 				due[id] = true
 			}
@@ -368,7 +370,9 @@ func (s *Scheduler) survey(w *widest) error {
 	for _, f := range job.inputs {
 		t.files = append(t.files, f.file)
 	}
-	s.state.Unsettle(t.files)
+	if w.holdsBackWindows() { // else they would settle again, and each would undo the other for as long as the job waits
+		s.state.Unsettle(t.files)
+	}
 	w.id, w.waiting = job.span, []*task{t}
 	return nil
 }
