@@ -58,6 +58,14 @@ It is kept because the cache and the disk hold twice as much history, and seals 
 | A clock is made only when a probe finds a follower | Seals that share nothing went from 43% slower to 12% |
 | A leader moves onto just the blocks that are used, and only runs that share have a record | It first moved whole or not at all, and every entry was 17 bytes wider. Of 300 random files 8 were over 5% larger than in version 2, and one by 27%. The two were mended together |
 
+## What a delete costs
+
+A delete can make a file larger, as the clock is its first field's times. A hole in any field costs the leaf that reaches across it, up to 1.4 KB.
+A hole in the first also costs each follower its leaves there or, if it is over a 32nd of the rows, makes the next field lead a new clock.
+
+The first field then kept its own times, so they were stored twice. Now it follows the new clock: in the slice's tests, a file whose first field lacks a third has as many bytes of times as a whole one.
+Two clocks are still left if the hole is in the first leaf, or if the old clock has another follower. And a new leader that lacks a point here and there makes a clock that is about half as large again.
+
 ## Not built
 
 | Option | Why not |
@@ -66,6 +74,6 @@ It is kept because the cache and the disk hold twice as much history, and seals 
 | Candidates' times as ticks and jitter | They take 39 bits each and 0.54 bytes a point. By count, 31 bits would save 4% of the file, for a slower page |
 | A cache of decoded blocks for a dashboard | A block is decoded for each field that reads it. That is the work that its own column took, and by estimate no more than a copy of 2 KB from a shared cache |
 | A clock that is the union of its runs' times | It needs two passes. With one point in 100 missing from each field, extras and skips cost 0.14 bytes a point |
-| Moving an old leader onto the clock that outgrew its own | A hole in a file's first field costs each follower its leaves there or, if it is over a 32nd of the rows, the file one more clock. That is 0.14 bytes a point with 22 runs |
+| Moving an outgrown clock's other followers onto its heir | Some would lose by it, so each would have to be coded twice to tell |
 
 A wrong guess: that any run with many times of its own should lead a new clock. Fields that each have another outage would then take turns, and share nothing.

@@ -15,6 +15,8 @@ mutant clock-ahead format/slice/reader.go 'r.run.readClockAhead(u.index, u.index
   $slices -run '^TestAClockIsReadOnceAndTogetherWithTheLeaves$'
 mutant clock-outgrown format/slice/clock_write.go '(f.costly > f.shared || outgrew)' '(f.costly > f.shared || outgrew && false)' \
   $slices -run '^TestHowOftenTimesAreStored$'
+mutant clock-deposed format/slice/clock_write.go 's.depose(f.clock, c)' '' \
+  ./internal/sim/promises -run '^TestADeleteInTheFirstFieldCostsNoSecondClock$'
 mutant clock-stream format/slice/reader.go 's.b = nil' '' \
   ./internal/sampling/stitch -short
 mutant clock-purge storage/holder/merge.go 'm.runs[0].SharesClock() && !m.Gainless' 'false' \

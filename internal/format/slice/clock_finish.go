@@ -7,8 +7,8 @@ import (
 	"github.com/shardline/shardline/internal/base/vector"
 )
 
-// settle returns the use of each of a file's runs, and the leaders that have followers, by their places. Each of those
-// is to move onto the blocks that its followers use.
+// settle returns the use of each of a file's runs, and the clocks whose leaders are to move, by their places.
+// A leader moves onto the blocks that its followers use or, if it has lost them all to an heir, onto the heir's.
 func (s *sharer) settle(runs int) (uses []use, movers map[int]*clock) {
 	uses, movers = make([]use, runs), map[int]*clock{}
 	for _, u := range s.uses {
@@ -27,6 +27,8 @@ func (s *sharer) settle(runs int) (uses []use, movers map[int]*clock) {
 			if c.leader >= 0 {
 				movers[c.leader] = c
 			}
+		} else if c := s.deposed[k]; c != nil { // the heir's leader followed it, and so must have moved
+			uses[k], movers[k] = use{clockPart{from: c.heir.from, to: c.heir.to}, c.heir, k}, c
 		}
 	}
 	return uses, movers
@@ -80,7 +82,7 @@ func (b *Builder) moveLeaders(uses []use, movers map[int]*clock, room int) {
 			break
 		}
 		if movers[k] != nil {
-			b.move(&run, &uses[k])
+			b.move(&run, movers[k], &uses[k])
 		} else {
 			err = b.copyUnits(&run, nil)
 		}
@@ -90,23 +92,22 @@ func (b *Builder) moveLeaders(uses []use, movers map[int]*clock, room int) {
 	}
 }
 
-// move adds a run with the rows of the clock that it leads.
-func (b *Builder) move(r *Run, u *use) {
-	c, data := u.clock, r.file.data
+// move adds the leader of c with the rows of the clock that it is to use.
+func (b *Builder) move(r *Run, c *clock, u *use) {
+	data, appendTimes := r.file.data, u.appendOwnRows
+	if u.clock != c {
+		m := new(matcher)
+		appendTimes = func(b []byte, k int) []byte { return u.appendHeirsRows(b, m, c, k) }
+	}
 	offset := func(unit int) int { return uint40(data[r.table+unit*offsetSize:]) }
 	var old rows
-	for k, first := range c.firsts {
+	for k := range c.firsts {
 		leaf := cursor{b: data[offset(k):], end: offset(k+1) - offset(k) - crcSize}
 		if !leaf.rows(&old) {
 			leaf.skip(c.blockLen(k))
 		}
 		start := len(b.data)
-		if u.firstLeaf <= k && k < u.endLeaf {
-			own := rows{first: first, offset: c.starts[k] - u.from, size: c.blockSize(k)}
-			b.data = own.append(b.data)
-		} else {
-			b.data = append(b.data, c.column(k)...)
-		}
+		b.data = appendTimes(b.data, k)
 		b.data = appendChecksum(append(b.data, leaf.b[leaf.at:leaf.end]...), start, unitID{index: k}.seed(r.id))
 		b.starts = append(b.starts, start)
 	}
@@ -117,4 +118,29 @@ func (b *Builder) move(r *Run, u *use) {
 	b.data, b.run = buffers.Append(b.data, data[pyramid:r.table]), *r
 	b.addTable()
 	b.run = Run{id: r.id}
+}
+
+// appendOwnRows appends the times of leaf k of the clock's leader.
+func (u *use) appendOwnRows(b []byte, k int) []byte {
+	c := u.clock
+	if k < u.firstLeaf || k >= u.endLeaf {
+		return append(b, c.column(k)...)
+	}
+	own := rows{first: c.firsts[k], offset: c.starts[k] - u.from, size: c.blockSize(k)}
+	return own.append(b)
+}
+
+// appendHeirsRows appends the times of block k of a deposed clock, as rows if the part has them. It is called for each in turn.
+func (u *use) appendHeirsRows(b []byte, m *matcher, deposed *clock, k int) []byte {
+	block := deposed.data[deposed.starts[k]:cap(deposed.data)]
+	t := m.times[:copy(m.times[:], m.window.decode(block, deposed.blockSize(k)))]
+	if !m.overlaps(u.clock, t) || !m.match(u.clock, t) || m.rows.offset < u.from || m.rows.offset+m.rows.size > u.to {
+		return append(b, deposed.column(k)...)
+	}
+	if u.endLeaf == 0 {
+		u.firstLeaf = k
+	}
+	u.endLeaf = k + 1
+	m.rows.offset -= u.from
+	return m.rows.append(b)
 }

@@ -274,8 +274,9 @@ func TestHowOftenTimesAreStored(t *testing.T) {
 			return f.keep(func(i int) bool { return i < from || i > from+300 })
 		}), 2.3},
 		{"each field lacks one line in 100", change(all, keeping(func(int) bool { return r.IntN(100) > 0 })), 3},
-		{"the first field stops", change([]int{0}, keeping(func(i int) bool { return i < n*2/3 })), 2.6},
-		{"the first field starts late", change([]int{0}, keeping(func(i int) bool { return i > n/3 })), 2.7},
+		{"the first field stops", change([]int{0}, keeping(func(i int) bool { return i < n*2/3 })), 2},
+		{"the first field starts late", change([]int{0}, keeping(func(i int) bool { return i > n/3 })), 2},
+		{"a delete in the first field", change([]int{0}, keeping(func(i int) bool { return i < n/2 || i > n/2+n/10 })), 2},
 		{"two fields are sparse", change([]int{5, 6}, keeping(func(i int) bool { return i == 0 || r.IntN(4) == 0 })), 2.7},
 	} {
 		own := 0
@@ -290,6 +291,31 @@ func TestHowOftenTimesAreStored(t *testing.T) {
 		// A merge copies all runs but one.
 		if again := rewrite(t, data, c.fields, func(id int) bool { return id != count-1 }); float64(len(again)-len(data)) > each/10 {
 			t.Errorf("%s: a merge made %d bytes of %d", c.name, len(again), len(data))
+		}
+	}
+}
+
+// The second field takes over the clock, and the first follows it.
+func TestALargeHoleInTheFirstFieldCostsNoSecondClock(t *testing.T) {
+	for seed := range uint64(100) {
+		r := rand.New(rand.NewPCG(seed, 4))
+		n := 8*LeafLen + r.IntN(20000)
+		fields := device(r, "nanojitter", 3+r.IntN(4), n)
+		whole, length := fileOf(Version4, fields), n/30+r.IntN(n/3)
+		from := min(max(r.IntN(n)-length/2, 0), n-length)
+		if from < LeafLen { // a run whose first two leaves find no rows seldom looks again
+			from = 0
+		}
+		fields[0] = fields[0].keep(func(i int) bool { return i < from || i >= from+length })
+		data := fileOf(Version4, fields)
+		copied := rewrite(t, data, fields, func(int) bool { return true })
+		for _, file := range [][]byte{data, copied} {
+			if sharing, err := checkFile(r, file, fields); err != nil || sharing != len(fields) {
+				t.Fatalf("seed %d: %d of %d runs share: %v", seed, sharing, len(fields), err)
+			}
+			if len(file) > len(whole)+8*LeafLen { // the leaf that reaches across the hole has its own times
+				t.Errorf("seed %d: %d bytes have become %d", seed, len(whole), len(file))
+			}
 		}
 	}
 }

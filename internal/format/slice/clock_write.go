@@ -10,6 +10,7 @@ import (
 //
 // Runs come one at a time, so nobody knows whether the first will have followers. It is written with its own times,
 // and they are offered as a clock. If later runs take that up, Finish moves the first run onto it too.
+// If the first has a hole, a follower outgrows it and offers its own times, and Finish moves both onto those.
 const (
 	// Times are costly if their column has so many bytes, and half a byte for each. Less is not worth a second read.
 	leastCostly = 64
@@ -35,6 +36,8 @@ type clock struct {
 	rows   int
 	lead   int // how many blocks are not to be shared
 	leader int // the place in the file of the run that has the same times in its leaves, or -1 if it was copied
+
+	heir *clock // that of a follower which outgrew it
 
 	followed bool
 	source   int // its offset in the file that it was copied from
@@ -101,6 +104,7 @@ type sharer struct {
 	byFirst  map[int64]*clock   // for runs that are not neighbours
 	offered  []*clock           // oldest first
 	copied   map[*File][]*clock // by source
+	deposed  map[int]*clock     // those with an heir, by leader
 	follower follower
 	matcher  *matcher
 }
@@ -192,9 +196,20 @@ func (s *sharer) endRun(r *Run, place int, file []byte, starts []int, e *encoder
 		if f.shared > 0 {
 			c.fill(file, func(leaf *cursor, n int) []byte { return s.matcher.recode(leaf, n, &f.use, e) })
 		}
+		if outgrew && 2*f.clock.rows > r.n {
+			s.depose(f.clock, c)
+		}
 		s.offer(c)
 	}
 	*f = follower{firsts: f.firsts[:0]}
+}
+
+// depose notes that a clock's leader is to follow another, if its own is left with no followers.
+func (s *sharer) depose(c, heir *clock) {
+	if s.deposed == nil {
+		s.deposed = map[int]*clock{}
+	}
+	c.heir, s.deposed[c.leader] = heir, c
 }
 
 // offer lets later runs follow a clock, and forgets the oldest if none has.

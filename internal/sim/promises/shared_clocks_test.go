@@ -24,6 +24,7 @@ import (
 const (
 	lineCount, lineStep = 2400, time.Minute
 	linesBegin          = -16 * oneDay
+	leafBytes           = 256 * 45 / 8 // the times of a leaf that reaches across a hole take 45 bits each
 )
 
 func linesShape(release cluster.Version) func(*sim.World) shape {
@@ -151,7 +152,11 @@ func (r *rig) disturbLines(s series.Series) {
 	from := r.World.Rand.IntN(lineCount)
 	late := linesBegin + time.Duration(from)*lineStep + time.Second
 	r.Must(r.store(r.someSeries(), late, lineStep, late+3*lineStep))
-	d := chart.Deletion{Exact: []series.Series{s}, Start: lineTime(from), End: lineTime(from + 1 + r.World.Rand.IntN(300))}
+	r.deleteLines(s, from, from+1+r.World.Rand.IntN(300))
+}
+
+func (r *rig) deleteLines(s series.Series, from, to int) {
+	d := chart.Deletion{Exact: []series.Series{s}, Start: lineTime(from), End: lineTime(to)}
 	_, err := r.deleteVia(r.Any(), d)
 	r.Must(err)
 	maps.DeleteFunc(r.stored, func(p point, _ bool) bool { return p.key == key{s, p.t} && d.Start <= p.t && p.t < d.End })
@@ -168,7 +173,7 @@ func TestLinesBesideLatePointsDeletesAndOffloading(t *testing.T) {
 				r.disturbLines(r.ledger.series[1+r.World.Rand.IntN(len(r.ledger.series)-1)])
 			}
 			r.awaitRest()
-			if after := r.lineBytes(slice.Version4); after > before+4*(256*45/8+300) { // a leaf of 45-bit times, and a tiny slice
+			if after := r.lineBytes(slice.Version4); after > before+4*(leafBytes+300) { // and a tiny slice
 				r.World.Failf("%d bytes have become %d", before, after)
 			}
 			r.disturbLines(r.ledger.series[0]) // the others follow its clock
@@ -179,6 +184,24 @@ func TestLinesBesideLatePointsDeletesAndOffloading(t *testing.T) {
 			r.Must(r.hasNoSlices())
 			r.restartCold(r.Machines...)
 			r.Await(recoveryLimit, r.ready)
+			r.requireLines()
+		})
+	})
+}
+
+func TestADeleteInTheFirstFieldCostsNoSecondClock(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, linesShape(0), func(r *rig) {
+			r.postAllLines()
+			r.deleteLines(r.ledger.series[2], 0, lineCount) // it lacks points, and so would make a costlier clock
+			r.awaitRest()
+			before := r.lineBytes(slice.Version4)
+			r.deleteLines(r.ledger.series[0], 1000, 1300)
+			r.awaitRest()
+			if after := r.lineBytes(slice.Version4); after > before+leafBytes {
+				r.World.Failf("%d bytes have become %d", before, after)
+			}
 			r.requireLines()
 		})
 	})
