@@ -106,22 +106,27 @@ func TestErrorsNameEveryRangeOfThreeNodesThatAreDown(t *testing.T) {
 	})
 }
 
-// All copies of a series' first two slices are ruined, on different nodes. A chart that stops at the first must not pass
-// the second for sound, however long a read takes. Once anything has read the second, that is unreachable too.
+// All copies of a series' first two slices are ruined, on different nodes or the same. A chart that stops at the first must not
+// pass the second for sound, however long a read takes. Once anything has read the second, that is unreachable too.
 func TestAnErrorNamesWhatNothingHasRead(t *testing.T) {
 	t.Parallel()
 	for _, latency := range []time.Duration{0, 3 * time.Second} {
-		namesUnreadDamage(t, latency)
+		for _, apart := range []bool{true, false} {
+			namesUnreadDamage(t, latency, apart)
+		}
 	}
 }
 
 // namesUnreadDamage ruins two of four windows, and has each read take so much longer.
-func namesUnreadDamage(t *testing.T, latency time.Duration) {
+func namesUnreadDamage(t *testing.T, latency time.Duration, apart bool) {
 	const points, windows = 1200, 4
 	size := shape{nodes: 6, groups: 1, windows: windows, filePoints: points}
 	result := simulateShape(1, func(*sim.World) shape { return size }, func(r *rig) {
 		window := int64(history / windows)
-		start := sim.Epoch.Add(-history).UnixNano() - window // the first slice is the last of its span
+		start := sim.Epoch.Add(-history).UnixNano()
+		if apart {
+			start -= window // the first slice is the last of its span
+		}
 		var builder batch.Builder
 		times, values := make([]int64, points), make([]float64, points)
 		for i := range times {
@@ -156,7 +161,14 @@ func namesUnreadDamage(t *testing.T, latency time.Duration) {
 			if !cluster.Is(err, cluster.Unavailable) {
 				r.Must(fmt.Errorf("a chart of ruined slices gave %w", err))
 			}
-			return cluster.AsError(err).Unreachable, scope.Unchecked(cluster.AsError(err))
+			unreachable, unchecked = cluster.AsError(err).Unreachable, scope.Unchecked(cluster.AsError(err))
+			for _, at := range times {
+				covers := func(g cluster.Gap) bool { return g.Start <= at && at < g.End }
+				if from <= at && at < to && !slices.ContainsFunc(slices.Concat(unreachable, unchecked), covers) {
+					r.World.Failf("with reads of %v, neither %v nor %v has the point at %d", latency, unreachable, unchecked, at)
+				}
+			}
+			return unreachable, unchecked
 		}
 		want := func(what string, gaps []cluster.Gap, want []int64) {
 			among := times
@@ -180,6 +192,14 @@ func namesUnreadDamage(t *testing.T, latency time.Duration) {
 		want("what it calls unreachable", unreachable, known)
 		unreachable, _ = ask(times[each], sim.Epoch.UnixNano())
 		want("what is unreachable of the rest", unreachable, times[each:2*each])
+		if latency > 0 && !apart { // their one set of disks has stalled, so no read has ended
+			ask(times[1], sim.Epoch.UnixNano())
+			for _, m := range r.Machines {
+				m.Disk.Reads.Latency -= latency
+			}
+			r.Sleep(time.Minute)
+			ask(times[each], sim.Epoch.UnixNano())
+		}
 		unreachable, _ = ask(times[1], sim.Epoch.UnixNano())
 		want("what is unreachable once both have been read", unreachable, times[1:2*each])
 	})
