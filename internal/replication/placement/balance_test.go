@@ -30,8 +30,13 @@ func balanced(top *cluster.Topology, shares []Share) *cluster.Topology {
 }
 
 func TestFullestDiskIsNearTheMean(t *testing.T) {
+	checkFullestDisk(t, oldLayout)
+	checkFullestDisk(t, layout)
+}
+
+func checkFullestDisk(t *testing.T, born func(nodes, domains int) *cluster.Topology) {
 	for _, size := range [][2]int{{16, 40}, {16, 640}, {48, 40}, {100, 40}, {100, 4000}, {300, 750}, {1000, 2500}, {1000, 40_000}} {
-		top := layout(size[0], min(size[0], 50))
+		top := born(size[0], min(size[0], 50))
 		shares := fleetShares(rand.New(rand.NewPCG(1, 0)), top, size[1])
 		even := balanced(top, shares)
 		before, after := NewHolders(top), NewHolders(even)
@@ -45,7 +50,7 @@ func TestFullestDiskIsNearTheMean(t *testing.T) {
 				if !slices.Contains(before.Of(s.Group, s.Window), n) {
 					moved += float64(s.Bytes)
 				}
-				if slices.Contains(after.Of(s.Group, s.Window+cluster.SpanStep), n) {
+				if slices.Contains(after.Of(s.Group, s.Window+windowsTogether(top)), n) {
 					t.Errorf("%v: node %d holds %+v and the next span", size, n, s)
 				}
 			}

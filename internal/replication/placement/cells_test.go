@@ -17,6 +17,12 @@ func placedLayout(nodes, domains int) *cluster.Topology {
 	return NewPlacedTopology(1, layout(nodes, domains).Nodes, DefaultGroups(nodes), DefaultSlice, "farm")
 }
 
+func TestCellsOfVersion6HaveNoTwoWindowsInARow(t *testing.T) {
+	for _, size := range [][2]int{{12, 3}, {12, 12}, {48, 3}, {96, 3}} {
+		checkCells(t, NewPlacedTopology(1, oldLayout(size[0], size[1]).Nodes, DefaultGroups(size[0]), DefaultSlice, "farm"), true)
+	}
+}
+
 // checkCells fails unless all copies span the domains, and no node has two spans in a row. Without faults, a group must lie in its cell.
 func checkCells(t *testing.T, top *cluster.Topology, faultless bool) {
 	t.Helper()

@@ -10,13 +10,19 @@ import (
 )
 
 func TestNoStandInHoldsAWholeSeries(t *testing.T) {
+	checkStandIns(t, cluster.Version6, 1)
+	checkStandIns(t, cluster.Version7, cluster.SpanStep)
+}
+
+// checkStandIns takes how many windows lie together from six nodes on.
+func checkStandIns(t *testing.T, version cluster.Version, together int64) {
 	for nodes := 4; nodes <= 20; nodes++ {
 		var members []cluster.Node
 		for i := range nodes {
 			name := fmt.Sprint("n", i)
-			members = append(members, cluster.Node{Name: name, Addr: name, Domain: name})
+			members = append(members, cluster.Node{Name: name, Addr: name, Domain: name, Newest: version})
 		}
-		inARow := int64(cluster.SpanStep + 1)
+		inARow := together + 1
 		if nodes < 6 {
 			inARow = 4
 		}

@@ -94,7 +94,8 @@ func (c certificate) check(i, j int, slope float64, side slice.DetailKind) {
 		}
 		return
 	}
-	if slices.Contains(c.draft.Candidates, top) {
+	isCandidate := slices.Contains(c.draft.Candidates, top)
+	if isCandidate && len(c.draft.Links) > 0 { // its block's top may lie inside a link
 		return
 	}
 	block := int(top) >> c.BlockBits
@@ -106,7 +107,7 @@ func (c certificate) check(i, j int, slope float64, side slice.DetailKind) {
 		side |= slice.Ending
 	}
 	for _, d := range c.draft.Details {
-		if d.Block == block && d.Kind == side && !slices.Contains(d.Points, top) {
+		if d.Block == block && d.Kind == side && !isCandidate && !slices.Contains(d.Points, top) {
 			c.Fatalf("%+v, bucket [%d, %d), slope %v: point %d is not in its detail", c.Sieve, i, j, slope, top)
 		}
 	}

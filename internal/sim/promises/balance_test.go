@@ -42,8 +42,17 @@ func TestDisksAreEvenedOutUnderFaults(t *testing.T) {
 // Only below version 7, and over 16 nodes, do small windows share their holders, so that one lost node takes many of a group's files.
 func TestSharedHoldersKeepThePromisesUnderFaults(t *testing.T) {
 	t.Parallel()
+	tormentSharedHolders(t, cluster.Version6, 2*2*3*2) // two groups, with two sets of three in each of at most two stretches
+}
+
+func TestTheHoldersOfSpansKeepThePromisesUnderFaults(t *testing.T) {
+	t.Parallel()
+	tormentSharedHolders(t, cluster.Version7, 2*7*3) // two groups, with three for each of at most seven spans
+}
+
+func tormentSharedHolders(t *testing.T, release cluster.Version, mostHolders int) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 2, windows: 24, release: cluster.Version6} }, func(r *rig) {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 2, windows: 24, release: release} }, func(r *rig) {
 			for range 60 {
 				r.writeSome()
 			}
@@ -52,8 +61,7 @@ func TestSharedHoldersKeepThePromisesUnderFaults(t *testing.T) {
 			for _, m := range r.Machines {
 				holders += len(r.nodes[m.Process].Store.Groups())
 			}
-			// Two groups, with two sets of three in each of at most two stretches.
-			if holders == 0 || holders > 2*2*3*2 {
+			if holders == 0 || holders > mostHolders {
 				r.Must(fmt.Errorf("the groups have %d holders between them", holders))
 			}
 			r.every(300*time.Millisecond, r.readSome)
@@ -99,6 +107,37 @@ func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
 				}
 				if before := r.nodes[r.Any().Process].Control.Topology().SharedBefore[0]; every == 1 && before != math.MaxInt64 {
 					r.Must(fmt.Errorf("a series in every window ended the sharing at %d", before))
+				}
+				r.requireService()
+			})
+		})
+	}
+}
+
+// The same at version 7, where the slices also merge.
+func TestNoNodeKeepsASeriesThatSkipsWindowsOrSpans(t *testing.T) {
+	t.Parallel()
+	const count = 12
+	for _, every := range []int{1, 2, cluster.SpanStep, 2 * cluster.SpanStep} {
+		sim.Seeds(t, 1, func(seed uint64) sim.Result {
+			return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 1, windows: count * every} }, func(r *rig) {
+				var points []point
+				for i := range time.Duration(count) {
+					points = append(points, point{key{r.ledger.series[0], sim.Epoch.Add(-(i + 1) * history / count).UnixNano()}, 1})
+				}
+				r.Must(r.write(r.Any(), points))
+				r.sealVia(r.Any())
+				r.awaitRest()
+				r.Sleep(2 * requestLimit) // former holders keep a file for a while
+				r.Await(recoveryLimit, r.settled)
+				live, copies := len(r.groupSlices()), 0
+				for _, m := range r.Machines {
+					if copies += sliceFiles(m); sliceFiles(m) >= live {
+						r.World.Failf("with a point every %d windows, node %d has all %d slices", every, m.ID, live)
+					}
+				}
+				if copies != 3*live {
+					r.World.Failf("%d slices have %d copies", live, copies)
 				}
 				r.requireService()
 			})

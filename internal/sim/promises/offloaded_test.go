@@ -550,8 +550,12 @@ func TestAChildKeepsTheObjectsThatItsParentHasDropped(t *testing.T) {
 
 func TestCopiesGoWhileMoreSlicesKeepBeingOffloaded(t *testing.T) {
 	t.Parallel()
+	dropsCopiesWhileOffloading(t, shape{nodes: 3, groups: 1, windows: 400, release: cluster.Version6})
+	dropsCopiesWhileOffloading(t, shape{nodes: 3, groups: 1, windows: 400 * cluster.WidestSpan}) // no two points share a span
+}
+
+func dropsCopiesWhileOffloading(t *testing.T, size shape) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		size := shape{nodes: 3, groups: 1, windows: 400 * cluster.WidestSpan} // no two points share a span, so none waits for a merge
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			r.homeTuning.FloorDelay = time.Minute
 			r.restartCold(r.Machines...)
@@ -561,7 +565,7 @@ func TestCopiesGoWhileMoreSlicesKeepBeingOffloaded(t *testing.T) {
 				r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 				r.Sleep(500 * time.Millisecond)
 				if kept := strings.Count(strings.Join(r.Any().Disk.Files(), " "), ".slice"); kept > 150 {
-					r.World.Failf("a node has %d slices", kept)
+					r.World.Failf("with %+v, a node has %d slices", size, kept)
 				}
 			}
 		})

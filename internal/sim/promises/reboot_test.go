@@ -174,8 +174,16 @@ func TestNoSliceWaitsWithOneCopy(t *testing.T) {
 // those that are fetched beside it, or in the first spell.
 func TestTheSlicesWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
 	t.Parallel()
+	restoresTheFewestCopiesFirst(t, shape{nodes: 8, groups: 6, windows: 600, release: cluster.Version6})
+}
+
+func TestTheSpansWithTheFewestCopiesAreRestoredFirst(t *testing.T) {
+	t.Parallel()
+	restoresTheFewestCopiesFirst(t, shape{nodes: 8, groups: 6, windows: 600 * cluster.WidestSpan}) // or merges would leave too few slices
+}
+
+func restoresTheFewestCopiesFirst(t *testing.T, size shape) {
 	run := func(seed uint64) sim.Result {
-		size := shape{nodes: 8, groups: 6, windows: 600, release: cluster.Version6} // spans would leave too few slices
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
 			for range 200 {
 				r.writeSome()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
@@ -103,10 +104,18 @@ func (r *rig) restartAll(meanwhile func(*sim.Machine)) {
 
 func TestCoarseLevelsAreKeptOnceAndStillCopied(t *testing.T) {
 	t.Parallel()
+	keepsCoarseLevelsOnce(t, cluster.Version6)
+	keepsCoarseLevelsOnce(t, cluster.Version7)
+}
+
+func keepsCoarseLevelsOnce(t *testing.T, release cluster.Version) {
 	sim.Replay(t, func(seed uint64) sim.Result {
-		// The coarse levels of a wide slice are too small a part of its side file.
-		size := shape{nodes: 3, groups: 1, windows: 12, release: cluster.Version6}
+		size := shape{nodes: 3, groups: 1, windows: 12, release: release}
 		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
+			if release >= cluster.Version7 {
+				// This is too short for spans. The coarse levels of a wide slice are too small a part of its side file.
+				r.Must(r.changeRules(r.Any(), admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: 31 * history / 12}}))
+			}
 			for _, s := range r.ledger.series {
 				for from := -gridHistory; from < 0; from += history / 12 {
 					r.Must(r.store(s, from, time.Second, from+time.Minute))
