@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -73,10 +75,13 @@ func (b *bench) measure(ctx context.Context) error {
 	if b.Boards == 0 {
 		return nil
 	}
-	fmt.Printf("| %d series | Times | Median | p99 | Target | Requests | MB |\n|---|---|---|---|---|---|---|\n", b.Series)
+	sizes := b.sizes()
+	fmt.Printf("MB of side files %.1f, overviews %.1f, almanacs %.1f, slices %.1f, and in the store %.1f.\n\n",
+		sizes[".side"], sizes[".overview"], sizes[".almanac"], sizes[".slice"], sizes["store"])
+	fmt.Printf("| %d series | Times | Median | p99 | Target | Requests | MB | CPU |\n|---|---|---|---|---|---|---|---|\n", b.Series)
 	random := rand.New(rand.NewPCG(b.Seed, 0))
 	for _, c := range b.classes() {
-		var times []time.Duration
+		var times, cpu []time.Duration
 		reads, bytes := b.store.Reads.Load(), b.store.ReadBytes.Load()
 		history := time.Duration(b.Days) * day
 		stride := min((c.span+2*day).Truncate(week)+week, history) // whole windows, which no other dashboard meets until the next restart
@@ -88,10 +93,12 @@ func (b *bench) measure(ctx context.Context) error {
 				}
 			}
 			play := stride - c.span // the grid widens a range a little
-			end := historyEnd.Add(-time.Duration(place)*stride - play/4 - time.Duration(random.Int64N(int64(play/2))))
+			end := b.historyEnd().Add(-time.Duration(place)*stride - play/4 - time.Duration(random.Int64N(int64(play/2))))
+			before := b.cpu()
 			answer, took, err := b.draw(ctx, c, end)
+			cpu = append(cpu, b.cpu()-before)
 			if err == nil {
-				err = b.check(c, answer, random, b.historyStart(), historyEnd)
+				err = b.check(c, answer, random, b.historyStart(), b.historyEnd())
 			}
 			if err != nil {
 				return fmt.Errorf("%v: %w", c, err)
@@ -99,10 +106,21 @@ func (b *bench) measure(ctx context.Context) error {
 			times = append(times, took)
 		}
 		median, p99 := spread(times)
-		fmt.Printf("| %v | %d | %v | %v | %v | %d | %.1f |\n", c, len(times), median, p99, c.target(),
-			(b.store.Reads.Load()-reads)/int64(len(times)), float64(b.store.ReadBytes.Load()-bytes)/1e6/float64(len(times)))
+		medianCPU, _ := spread(cpu)
+		fmt.Printf("| %v | %d | %v | %v | %v | %d | %.1f | %v |\n", c, len(times), median, p99, c.target(),
+			(b.store.Reads.Load()-reads)/int64(len(times)), float64(b.store.ReadBytes.Load()-bytes)/1e6/float64(len(times)), medianCPU)
 	}
 	return nil
+}
+
+// cpu returns what the nodes have used since they started.
+func (b *bench) cpu() (sum time.Duration) {
+	for _, n := range b.nodes.Nodes() {
+		var used unix.Timespec
+		_ = unix.ClockGettime(int32(^n.PID<<3|2), &used) // as clock_getcpuclockid names it; a node that has ended fails the dashboard
+		sum += time.Duration(used.Nano())
+	}
+	return sum
 }
 
 // spread returns the median and the p99, which of under 100 times is the longest.

@@ -32,6 +32,7 @@ type flags struct {
 	Series int           `default:"200"`
 	Every  int           `default:"1" help:"Take one in so many of the fleet's series, so that a few stand for all."`
 	Days   int           `default:"91"`
+	Until  int           `default:"2870" help:"The week at which the history ends, counted from 1970. The older it is, the wider are its spans."`
 	Thin   int           `default:"1" help:"Keep one point in so many, so that years fit."`
 	Seed   uint64        `default:"1"`
 	Nodes  int           `default:"3"`
@@ -39,6 +40,7 @@ type flags struct {
 	Boards int           `default:"100" help:"Dashboards of each class."`
 	For    time.Duration `default:"1m" help:"Or as many as fit in this time, and at least three."`
 	Early  bool          `help:"Offload during the load, so that the nodes never hold all of it. Their disks before are then not measured."`
+	Local  bool          `help:"Do not offload, and measure the same dashboards from the nodes' disks."`
 	Recent bool          `help:"Also load the last day, and time its dashboards before and after offloading."`
 	Check  int           `default:"200" help:"How many series of each dashboard to hold to the reference."`
 	Class  []string      `help:"Measure only the classes whose names begin with one of these."`
@@ -49,9 +51,6 @@ const (
 	week       = 7 * day
 	adminToken = "the-benchmark-of-offloading"
 )
-
-// The history ends with a window, long enough ago for all of it to be due.
-var historyEnd = time.Unix(0, 0).Add(2870 * week)
 
 type bench struct {
 	flags
@@ -141,7 +140,9 @@ func (b *bench) points(series int, start, end int64) (t []int64, v []float64) {
 	return t, v
 }
 
-func (b *bench) historyStart() time.Time { return historyEnd.Add(-time.Duration(b.Days) * day) }
+func (b *bench) historyEnd() time.Time { return time.Unix(0, 0).Add(time.Duration(b.Until) * week) }
+
+func (b *bench) historyStart() time.Time { return b.historyEnd().Add(-time.Duration(b.Days) * day) }
 
 func (b *bench) load(ctx context.Context, start, end time.Time) error {
 	const together = 4 // series in a request
@@ -170,8 +171,11 @@ func (b *bench) prepare(ctx context.Context, now time.Time) error {
 			return err
 		}
 	}
-	if err := errors.Join(b.load(ctx, b.historyStart(), historyEnd), b.settle(ctx)); err != nil {
+	if err := errors.Join(b.load(ctx, b.historyStart(), b.historyEnd()), b.settle(ctx)); err != nil {
 		return err
+	}
+	if b.Local {
+		return nil
 	}
 	before := b.sizes()
 	if b.Recent {
