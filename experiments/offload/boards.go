@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -78,10 +79,11 @@ func (b *bench) measure(ctx context.Context) error {
 	sizes := b.sizes()
 	fmt.Printf("MB of side files %.1f, overviews %.1f, almanacs %.1f, slices %.1f, and in the store %.1f.\n\n",
 		sizes[".side"], sizes[".overview"], sizes[".almanac"], sizes[".slice"], sizes["store"])
-	fmt.Printf("| %d series | Times | Median | p99 | Target | Requests | MB | CPU |\n|---|---|---|---|---|---|---|---|\n", b.Series)
+	fmt.Printf("| %d series | Times | Median | p99 | Target | Requests | MB | CPU | System calls that read |\n|---|---|---|---|---|---|---|---|---|\n", b.Series)
 	random := rand.New(rand.NewPCG(b.Seed, 0))
 	for _, c := range b.classes() {
 		var times, cpu []time.Duration
+		calls := 0
 		reads, bytes := b.store.Reads.Load(), b.store.ReadBytes.Load()
 		history := time.Duration(b.Days) * day
 		stride := min((c.span+2*day).Truncate(week)+week, history) // whole windows, which no other dashboard meets until the next restart
@@ -94,9 +96,9 @@ func (b *bench) measure(ctx context.Context) error {
 			}
 			play := stride - c.span // the grid widens a range a little
 			end := b.historyEnd().Add(-time.Duration(place)*stride - play/4 - time.Duration(random.Int64N(int64(play/2))))
-			before := b.cpu()
+			before, callsBefore := b.cpu(), b.readCalls()
 			answer, took, err := b.draw(ctx, c, end)
-			cpu = append(cpu, b.cpu()-before)
+			cpu, calls = append(cpu, b.cpu()-before), calls+b.readCalls()-callsBefore
 			if err == nil {
 				err = b.check(c, answer, random, b.historyStart(), b.historyEnd())
 			}
@@ -107,8 +109,9 @@ func (b *bench) measure(ctx context.Context) error {
 		}
 		median, p99 := spread(times)
 		medianCPU, _ := spread(cpu)
-		fmt.Printf("| %v | %d | %v | %v | %v | %d | %.1f | %v |\n", c, len(times), median, p99, c.target(),
-			(b.store.Reads.Load()-reads)/int64(len(times)), float64(b.store.ReadBytes.Load()-bytes)/1e6/float64(len(times)), medianCPU)
+		fmt.Printf("| %v | %d | %v | %v | %v | %d | %.1f | %v | %d |\n", c, len(times), median, p99, c.target(),
+			(b.store.Reads.Load()-reads)/int64(len(times)), float64(b.store.ReadBytes.Load()-bytes)/1e6/float64(len(times)),
+			medianCPU, calls/len(times))
 	}
 	return nil
 }
@@ -119,6 +122,18 @@ func (b *bench) cpu() (sum time.Duration) {
 		var used unix.Timespec
 		_ = unix.ClockGettime(int32(^n.PID<<3|2), &used) // as clock_getcpuclockid names it; a node that has ended fails the dashboard
 		sum += time.Duration(used.Nano())
+	}
+	return sum
+}
+
+// readCalls counts those of files and of sockets.
+func (b *bench) readCalls() (sum int) {
+	for _, n := range b.nodes.Nodes() {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", n.PID)) // as in cpu
+		_, figure, _ := strings.Cut(string(text), "syscr:")
+		var calls int
+		_, _ = fmt.Sscan(figure, &calls)
+		sum += calls
 	}
 	return sum
 }
