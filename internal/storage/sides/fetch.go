@@ -109,9 +109,7 @@ func (s *Store) download(ctx context.Context, from cluster.NodeID, req *fetchReq
 
 // build has a holder of a slice build its side file, and fetches that.
 func (s *Store) build(ctx context.Context, ref *cluster.FileRef) (err error) {
-	// Start from a different holder for each file, so that the work spreads over them.
-	turn := int(ref.Checksum % uint64(len(ref.Holders)))
-	for _, holder := range s.cfg.Peers.Rank(append(ref.Holders[turn:len(ref.Holders):len(ref.Holders)], ref.Holders[:turn]...)) {
+	for _, holder := range s.cfg.Peers.Rank(builders(ref, s.cfg.Net.Self(), s.cfg.Topology())) {
 		failure := s.order(ctx, holder, ref)
 		if failure == nil {
 			return s.fetch(ctx, holder, ref)
@@ -119,6 +117,24 @@ func (s *Store) build(ctx context.Context, ref *cluster.FileRef) (err error) {
 		err = errors.Join(err, failure)
 	}
 	return cmp.Or(ctx.Err(), err)
+}
+
+// builders returns a slice's holders in the order in which a node asks them for its levels: itself, then those of its
+// domain, and then the rest. Equals take turns from slice to slice.
+func builders(ref *cluster.FileRef, self cluster.NodeID, t *cluster.Topology) []cluster.NodeID {
+	distance := func(holder cluster.NodeID) int {
+		switch {
+		case holder == self:
+			return 0
+		case t.Node(holder).Domain == t.Node(self).Domain:
+			return 1
+		}
+		return 2
+	}
+	turn := int(ref.Checksum % uint64(len(ref.Holders)))
+	holders := slices.Concat(ref.Holders[turn:], ref.Holders[:turn])
+	slices.SortStableFunc(holders, func(a, b cluster.NodeID) int { return cmp.Compare(distance(a), distance(b)) })
+	return holders
 }
 
 // buildFar is build for an offloaded slice. If that takes long it fails, and the work goes on by itself until s.awaited is nil.
