@@ -36,8 +36,11 @@ func (k *keeper) gatherOne(ctx context.Context) (next time.Duration) {
 	}
 	k.mu.RLock()
 	for _, f := range k.wanted {
-		if source, in := k.groups[f.Ref.ID.Group].find(unthinned(f.Ref), levels.NumLevels-1); in != nil { // that level is coarse
-			wanted[eraOf(f.Last)] = append(wanted[eraOf(f.Last)], source)
+		for _, source := range []side.Source{sourceOf(f.Ref), sourceOf(unthinned(f.Ref))} {
+			if k.groups[k.group].fileOf(source, levels.NumLevels-1) != nil { // that level is coarse
+				wanted[eraOf(f.Last)] = append(wanted[eraOf(f.Last)], source)
+				break
+			}
 		}
 	}
 	k.mu.RUnlock()

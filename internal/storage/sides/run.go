@@ -125,9 +125,10 @@ func (k *keeper) turn(ctx context.Context, members []cluster.NodeID, damage bool
 		k.trimmed = 0
 		k.missing, k.gatherAt = slices.DeleteFunc(slices.Clone(k.wanted), func(f state.FileInfo) bool { return k.hasAll(f.Ref) }), 0
 	}
+	lacked := len(k.missing)
 	some = k.getSome(ctx, members)
 	now := k.cfg.Runtime.Now()
-	if some { // the more there are to come, the less hurry
+	if len(k.missing) < lacked { // a file from the store comes by itself; the more there are to come, the less hurry
 		k.gatherAt = min(k.gatherAt, now+time.Duration(len(k.missing))*time.Millisecond)
 	}
 	if now >= k.gatherAt {
@@ -191,8 +192,9 @@ func (k *keeper) follow() (changed bool) {
 	}
 	k.manifest, k.wanted = manifest, k.wanted[:0]
 	listed := make(map[side.Source]bool, len(manifest.Files))
+	density := density{rule: k.cfg.Rule, files: manifest.Files}
 	for _, f := range manifest.Files {
-		if f.Ref.Offloaded() && !k.cfg.Rule.Dense(f.LongestRun/f.Ref.Windows()) {
+		if density.thins(f) {
 			f.Ref = thinned(f.Ref)
 		}
 		if !listed[sourceOf(f.Ref)] && f.Live && f.LongestRun >= k.cfg.Rule.LeastPoints() {
