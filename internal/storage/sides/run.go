@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -54,6 +55,7 @@ type keeper struct {
 	manifest   state.FileList
 	wanted     []state.FileInfo // the live slices that get a side file, latest first
 	missing    []state.FileInfo // those of them that have none yet
+	passedAt   int64            // when a passing slice is next to join the wanted
 	trimmed    int              // so many of the wanted have been looked at by trimSome
 	offloaded  map[int64]*season
 	weedAt     time.Duration // when the almanacs of other seasons go, if not zero; a replica may first have to replay its log
@@ -91,7 +93,10 @@ func (s *Store) keepSides(ctx context.Context) {
 				continue
 			}
 			if keepers[group] == nil {
-				keepers[group] = &keeper{Store: s, group: group, failed: map[side.Source]time.Duration{}, staleSince: map[int64]time.Duration{}}
+				keepers[group] = &keeper{
+					Store: s, group: group, passedAt: math.MaxInt64,
+					failed: map[side.Source]time.Duration{}, staleSince: map[int64]time.Duration{},
+				}
 			}
 			k := keepers[group]
 			if k.backfill.fills(s.cfg.Home.LocalStats(group)) {
@@ -181,7 +186,11 @@ func (s *Store) dropIf(group cluster.GroupID, dead func(*file) bool) {
 
 // follow reads the manifest if it has changed, and drops the side files of slices that no snapshot has.
 func (k *keeper) follow() (changed bool) {
-	manifest, changed := k.cfg.Home.LocalFiles(k.group, k.manifest.Version)
+	wall, unless := k.cfg.Runtime.Wall().UnixNano(), k.manifest.Version
+	if wall >= k.passedAt {
+		unless = math.MaxUint64 // no manifest has that version
+	}
+	manifest, changed := k.cfg.Home.LocalFiles(k.group, unless)
 	if !changed {
 		return false
 	}
@@ -190,7 +199,7 @@ func (k *keeper) follow() (changed bool) {
 			k.backfilledAt = now
 		}
 	}
-	k.manifest, k.wanted = manifest, k.wanted[:0]
+	k.manifest, k.wanted, k.passedAt = manifest, k.wanted[:0], math.MaxInt64
 	listed := make(map[side.Source]bool, len(manifest.Files))
 	density := density{rule: k.cfg.Rule, files: manifest.Files}
 	for _, f := range manifest.Files {
@@ -198,12 +207,16 @@ func (k *keeper) follow() (changed bool) {
 			f.Ref = thinned(f.Ref)
 		}
 		if !listed[sourceOf(f.Ref)] && f.Live && f.LongestRun >= k.cfg.Rule.LeastPoints() {
-			k.wanted = append(k.wanted, f)
+			if until, passing := passingUntil(f, k.cfg.Rule, k.cfg.Topology(), wall); passing {
+				k.passedAt = min(k.passedAt, until)
+			} else {
+				k.wanted = append(k.wanted, f)
+			}
 		}
 		listed[sourceOf(f.Ref)], listed[sourceOf(unthinned(f.Ref))] = true, true
 	}
 	slices.SortStableFunc(k.wanted, func(a, b state.FileInfo) int { return cmp.Compare(b.Last, a.Last) })
-	k.offloaded = seasonsOf(k.group, manifest.Files, k.cfg.Topology(), k.cfg.Runtime.Wall().UnixNano())
+	k.offloaded = seasonsOf(k.group, manifest.Files, k.cfg.Topology(), wall)
 	k.setSeasons(k.group, k.offloaded)
 	k.weedAt = cmp.Or(k.weedAt, k.cfg.Runtime.Now()+time.Minute)
 	k.dropIf(k.group, func(f *file) bool {
