@@ -72,6 +72,18 @@ func pointsOf(files []*file) (points int64) {
 	return points
 }
 
+// sharingSeries divides files into the most sets of which no two have ranges of series that meet.
+func sharingSeries(files []*file) (sets [][]*file) {
+	var reach uint32 // the last series of the last set
+	for _, f := range slices.SortedStableFunc(slices.Values(files), func(a, b *file) int { return cmp.Compare(a.FirstSeries, b.FirstSeries) }) {
+		if len(sets) == 0 || f.FirstSeries > reach {
+			sets = append(sets, nil)
+		}
+		sets[len(sets)-1], reach = append(sets[len(sets)-1], f), max(reach, f.LastSeries)
+	}
+	return sets
+}
+
 // stackOf returns the layers that have the series with most runs, in its time order. Merging
 // neighbours there makes no runs that interleave.
 func stackOf(layers []*layer) (stack []*layer) {

@@ -43,6 +43,12 @@ func (p policy) planQuiet(layers []*layer) *task {
 	if t := p.mergeWithin(layers, stackOf, quietGain); t != nil {
 		return t
 	}
+	// Files that such a merge would not touch do not count against it.
+	for _, files := range sharingSeries(filesOf(layers)) {
+		if t := p.mergeWithin(layersOf(files), stackOf, quietGain); t != nil {
+			return t
+		}
+	}
 	// Small files are joined even if they share no series.
 	if small := longestStretch(smallLayers(layers, p.filePoints), quietGain); small != nil {
 		return &task{kind: merge, files: filesOf(small), tiers: true}

@@ -323,3 +323,15 @@ func TestGroupsMergeAtDifferentTimes(t *testing.T) {
 		}
 	}
 }
+
+// Runs that interleave have no use of their levels, and a window that is at rest may go to a store as it is.
+func TestAQuietWindowMergesTheHalvesOfOneSeriesBesideLargerOnes(t *testing.T) {
+	w := newWeek(t, rand.New(rand.NewPCG(1, 0)), 8, 1000)
+	w.policy.present, w.rates = false, slices.Repeat([]uint32{1000}, 8)
+	w.seal(0, weekLength)
+	w.add(3, 4, weekLength/4, weekLength/2)
+	w.goQuiet()
+	if runs := w.mostRuns(false); runs != 1 || w.merged != 2000 {
+		t.Errorf("a series has %d runs, after %d points were rewritten", runs, w.merged)
+	}
+}
