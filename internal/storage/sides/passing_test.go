@@ -17,10 +17,10 @@ func TestOnlyShortLiveRunsThatEveryReplicaHoldsWaitForLevels(t *testing.T) {
 		"a slice that lasted":    func(f *state.FileInfo, _ *cluster.Topology) { f.Last = now - week/50 },
 		"a forecast":             func(f *state.FileInfo, _ *cluster.Topology) { f.Last = now + int64(time.Hour) },
 		"a replica that borrows": func(f *state.FileInfo, _ *cluster.Topology) { f.Ref.Holders[2] = 4 },
-		"an older cluster":       func(_ *state.FileInfo, t *cluster.Topology) { t.Version = cluster.Version6 },
+		"an older cluster":       func(_ *state.FileInfo, t *cluster.Topology) { t.ClusterVersion = cluster.Version6 },
 	} {
 		f := state.FileInfo{Ref: &cluster.FileRef{Holders: []cluster.NodeID{3, 2, 1}}, Last: now - 1, LongestRun: 1200}
-		topology := &cluster.Topology{SliceNanos: week, Version: cluster.Version7, Groups: []cluster.Group{{Replicas: []cluster.NodeID{1, 2, 3}}}}
+		topology := &cluster.Topology{SliceNanos: week, ClusterVersion: cluster.Version7, Groups: []cluster.Group{{Replicas: []cluster.NodeID{1, 2, 3}}}}
 		change(&f, topology)
 		if _, passing := passingUntil(f, levels.Rule{}, topology, now); passing != (name == "") {
 			t.Errorf("with the change %q, passing is %v", name, passing)
