@@ -56,7 +56,7 @@ The cells are ms of CPU for 200 series at random ends, in three turns of 20 requ
 | 7 days on the grid | 4; 0.2; 153 | **8; 1.6**; 131 |
 | 90 days on the grid | 0; 0; 9 | **2; 0.1; 254** |
 
-So 200 series would take about 11,800 requests, and the target is 6,000. The grid's extra requests were not traced. Our guess is that sparse series are thinned now that they have slices of their own.
+So 200 series would take about 11,800 requests, and the target is 6,000. The grid's extra requests have since been [traced and mended](life-of-levels.md#why-offloaded-charts-went-to-the-store).
 
 ## What it costs
 
