@@ -143,6 +143,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [rolling-upgrades](rolling-upgrades.md) | One version for the cluster, and messages that may grow |
 | [dropping-old-versions](dropping-old-versions.md) | Upgrades roll only from cluster version 6, and older clusters stop as a whole |
 | [spans](spans.md) | Neighbouring windows share holders, and old ones merge into slices of 4, 16 or 64 |
+| [life-of-levels](life-of-levels.md) | Spans replace none of the files of levels; short live runs may go without |
 | [formats-of-version-7](formats-of-version-7.md) | Spans, shared clocks, merges on each holder and coded rows, designed together |
 | [formats-of-version-6](formats-of-version-6.md) | The entries and fields that the fixes of 0.6.1 need |
 | [formats-of-version-5](formats-of-version-5.md) | The log, manifest and placement formats, designed once for all of 0.6.0 |

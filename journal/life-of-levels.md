@@ -9,7 +9,7 @@ We hoped that a span's own side file already did most of that. No step might mak
 ## What each still gains
 
 `experiments/lost/levels-without-each.patch` switches them off. The figures are from `experiments/offload --nodes 1 --memory 1024 --boards 3`, with histories that end at about the present (`--until`), and `--local` for those on disk.
-Each ran once on a very busy host, just after a restart but with a warm page cache. Trust the counts: equal builds differed by up to a third in CPU. Charts are `lttb-time` on the grid. Aggregates were not measured.
+Each ran once on a very busy host, just after a restart but with a warm page cache. Trust the counts: equal builds differed by up to a third in CPU. Charts are `lttb-time` on the grid. Aggregates were not measured, nor dense series on disk.
 
 | Offloaded: requests, and ms of CPU | MB on the node | 7 days | 90 days | A year | Ten years |
 |---|---|---|---|---|---|
@@ -21,7 +21,7 @@ Each ran once on a very busy host, just after a restart but with a warm page cac
 | No thinning | **9.4** | 4; 19 | 13; 15 | 0; 3 | |
 | No thinning and no almanacs | **10.1** | 3; 16 | 8; 20 | **28; 26** | |
 
-| On disk: calls that read, and ms of CPU | MB of levels | 30 days | 90 days | A year |
+| On disk: reads of files and sockets, and ms of CPU | MB of levels | 30 days | 90 days | A year |
 |---|---|---|---|---|
 | 20 `uneven` series for 385 days, 0.6.1 | 10.8 | | 85; 6 | 254; 16 |
 | With spans | 10.6 | | not counted; 6 | not counted; 10 |
@@ -38,7 +38,7 @@ The last history stands in for a retention that forbids spans. Its slices take 2
 |---|---|
 | Almanacs | The last 32 to 48 weeks lie in spans of four, whose sparse runs are too short for the widest steps. Series of over 1.7 Hz have no spans at all |
 | Thinning | Without it the nodes keep a quarter of sparse history, and not a tenth |
-| Overviews | The last 8 to 12 weeks are still a slice each, and most charts lie there. They gain least for their code: 12 to 15% of a month's reads |
+| Overviews | The last 8 to 12 weeks are still a slice each, and most charts lie there. They gain least for their code: without them a month takes 14 to 16% more reads |
 | Trimming | It saves a tenth of a sparse fleet's disk. It goes when overviews do |
 
 ## Why offloaded charts went to the store
