@@ -111,9 +111,9 @@ func (g *Groups) Unpack(dst []int64, src []byte, limit int, p *Packing) (size in
 		switch to := (*int32)(unsafe.Pointer(&dst[0])); { //nolint:gosec // for assembly
 		case p == nil:
 			return g.decodeAsm(to, len(dst), src, codes, limit, nil, toSingles)
-		case !p.Decimal:
+		case !p.Decimal && uint64(p.Unit)>>32 == 0:
 			return g.decodeAsm(to, len(dst), src, codes, limit, p, toIntegers)
-		case p.Unit == 1 && p.fitsFloats(len(dst)):
+		case p.Decimal && p.Unit == 1 && p.fitsFloats(len(dst)):
 			return g.decodeAsm(to, len(dst), src, codes, limit, p, toDecimals)
 		}
 	}

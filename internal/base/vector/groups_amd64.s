@@ -62,10 +62,10 @@ GLOBL ·wideConsts(SB), RODATA|NOPTR, $32
 	VPADDD Z0, Z6, Z6
 
 // Each of these stores a group's first or second eight numbers. They have 2^31 added, and are spread over 64-bit lanes
-// by Z22 or Z23. Z7 and Z9 are the line and its move from eight to eight.
+// by Z22 or Z23. The unit in Z10 has 32 bits. Z7 and Z9 are the line and its move from eight to eight.
 #define INTEGERS(spread, z, at) \
 	VPERMD.Z  Z6, spread, K1, Z1 \
-	VPMULLQ   Z10, Z1, Z1        \
+	VPMULUDQ  Z10, Z1, Z1        \
 	VPADDQ    Z7, Z1, Z1         \
 	VPADDQ    Z9, Z7, Z7         \
 	VMOVDQU64 Z1, (at)(DI)

@@ -131,13 +131,12 @@ func (c *cursor) differences(dst []int64) bool {
 		}
 		dst[i], c.at = y, c.at+1+size
 	}
-	// Number j is the first difference of order j. It joins in at its own pass, and zeros come before it.
-	var firsts [maxOrder]int64
-	copy(firsts[:], dst[:order])
-	clear(dst[:order])
-	for j := order - 1; j >= 0; j-- {
-		dst[j] = firsts[j]
-		vector.Accumulate(dst)
+	// Number j is the first difference of order j. Bring them all to the last order, as if zeros came before the leaf.
+	for j := 1; j < order; j++ {
+		for i := j; i > 0; i-- {
+			dst[i] -= dst[i-1]
+		}
 	}
+	vector.AccumulateTimes(dst, order)
 	return true
 }
