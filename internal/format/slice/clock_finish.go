@@ -126,7 +126,7 @@ func (u *use) appendOwnRows(b []byte, k int) []byte {
 	if k < u.firstLeaf || k >= u.endLeaf {
 		return append(b, c.column(k)...)
 	}
-	own := rows{first: c.firsts[k], offset: c.starts[k] - u.from, size: c.blockSize(k)}
+	own := rows{stretch: stretch{first: c.firsts[k], offset: c.starts[k] - u.from, size: c.blockSize(k)}}
 	return own.append(b)
 }
 

@@ -126,6 +126,33 @@ func (r *Reader) rowFields(f *Fields, n int) (ok bool, err error) {
 	return err == nil && n > 1 && f.setNumbers(times), err
 }
 
+// stretchRing holds the stretches that some of the leaves in a FieldRing name.
+type stretchRing [len(FieldRing{})]struct {
+	stretch
+	noted bool
+}
+
+func (s *stretchRing) note(leaf int, named stretch) {
+	entry := &s[uint(leaf)%uint(len(s))]
+	entry.stretch, entry.noted = named, true
+}
+
+// stretchFields decodes the times that were noted for the leaves [first, end), and returns as Fields does.
+func (r *Reader) stretchFields(first, end int, t *FieldRing, later *stretchRing) (stop int, err error) {
+	r.named.skips, r.named.extras = r.named.skips[:0], r.named.extras[:0]
+	for index := first; index < end; index++ {
+		entry := &later[uint(index)%uint(len(later))]
+		if !entry.noted {
+			continue
+		}
+		r.named.stretch = entry.stretch
+		if ok, err := r.rowFields(t.At(index), r.leafLen(index)); !ok {
+			return index, err
+		}
+	}
+	return end, nil
+}
+
 // setNumbers gives a column that has its memory two or more rising numbers, if they lie near enough to a line.
 // It overwrites them.
 func (f *Fields) setNumbers(x []int64) bool {

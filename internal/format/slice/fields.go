@@ -149,13 +149,27 @@ type FieldRing [16]Fields
 func (f *FieldRing) At(leaf int) *Fields { return &f[uint(leaf)%uint(len(f))] }
 
 // Fields decodes the values of the leaves [first, end), and their times unless t is nil. It returns where it stopped,
-// which is at the first leaf that has no such form.
+// which is at the first leaf that has no such form. The leaves must fit a ring.
 func (r *Reader) Fields(first, end int, t, v *FieldRing) (stop int, err error) {
+	if t == nil || !r.run.SharesClock() {
+		return r.leafFields(first, end, t, v, nil)
+	}
+	// Going to and fro between the leaves and the clock would find each anew in the cache.
+	var later stretchRing
+	stop, err = r.leafFields(first, end, t, v, &later)
+	if err != nil {
+		return first, err
+	}
+	return r.stretchFields(first, stop, t, &later)
+}
+
+// leafFields is Fields, but only notes in later the times that are a stretch of the clock.
+func (r *Reader) leafFields(first, end int, t, v *FieldRing, later *stretchRing) (stop int, err error) {
 	var leaves leafStream
 	var c cursor
 	r.openLeaves(&leaves, first, end, t != nil)
 	for index := first; index < end; index++ {
-		if index = r.usualFields(&leaves, t, v); index == end {
+		if index = r.usualFields(&leaves, t, v, later); index == end {
 			break
 		}
 		u, n := r.next(&leaves, &c), r.leafLen(index)
@@ -171,19 +185,24 @@ func (r *Reader) Fields(first, end int, t, v *FieldRing) (stop int, err error) {
 		if err := r.check(u, &c, c.at == c.end); err != nil {
 			return index, err
 		}
-		if shared && t != nil {
-			leaves.b = nil
-			if ok, err := r.rowFields(t.At(index), n); !ok {
-				return index, err
-			}
+		if !shared || t == nil {
+			continue
+		}
+		if r.named.isStretch() {
+			later.note(index, r.named.stretch)
+			continue
+		}
+		leaves.b = nil
+		if ok, err := r.rowFields(t.At(index), n); !ok {
+			return index, err
 		}
 	}
 	return end, nil
 }
 
-// usualFields is a short cut for Fields, which goes on while the leaves are full, evenly spaced, at hand and sound. It
-// returns the next leaf. The calls that it spares were a quarter of a leaf's time.
-func (r *Reader) usualFields(s *leafStream, t, v *FieldRing) int {
+// usualFields is a short cut for Fields, which goes on while the leaves are full, evenly spaced or on a stretch of the
+// clock, at hand and sound. It returns the next leaf. The calls that it spares were a quarter of a leaf's time.
+func (r *Reader) usualFields(s *leafStream, t, v *FieldRing, later *stretchRing) int {
 	if s.end == 0 {
 		return s.index
 	}
@@ -200,9 +219,13 @@ func (r *Reader) usualFields(s *leafStream, t, v *FieldRing) int {
 		b := s.b
 		times := (*columnHead)(b)
 		at := times.size()
+		shared := later != nil && times.namesStretch()
+		if shared {
+			at++
+		}
 		m, values := mode(b[at]), (*columnHead)(b[at+1:])
 		at += 1 + values.size()
-		if times[0] != 0 || m&(modeDecimal|modePatched) != modeDecimal || values[0]&flagGrouped == 0 || at > size-crcSize {
+		if times[0] != 0 && !shared || m&(modeDecimal|modePatched) != modeDecimal || values[0]&flagGrouped == 0 || at > size-crcSize {
 			break
 		}
 		f := v.At(s.index)
@@ -217,7 +240,9 @@ func (r *Reader) usualFields(s *leafStream, t, v *FieldRing) int {
 			!checksumOK(b[:size], unitID{index: s.index}.seed(r.run.id)) {
 			break
 		}
-		if t != nil {
+		if shared {
+			later.note(s.index, times.stretch())
+		} else if t != nil {
 			f = t.At(s.index)
 			f.base, f.step, f.unit = times.line()
 			f.mode, f.fields = 0, &noFields

@@ -21,12 +21,24 @@ const (
 // blockSeed is the same for all blocks, so that any part of a clock can be copied. A leaf checks its first time instead.
 var blockSeed = unitID{level: clockKind}.seed(0)
 
-// rows says where the times of a leaf are.
-type rows struct {
+// stretch is neighbouring rows of a clock.
+type stretch struct {
 	first        int64 // the leaf's first time
 	offset, size int   // of the blocks, from the first that the run uses
 	row          int   // the first that is used or skipped, in the first block
+}
 
+// namesStretch reports whether a column of times is a stretch, whose row is the one byte after the head.
+func (h *columnHead) namesStretch() bool { return h[0] == formRows && h[2]>>4 == 0 }
+
+func (h *columnHead) stretch() stretch {
+	first, offset, size := h.line()
+	return stretch{first, int(offset), int(size), int(h[h.size()])}
+}
+
+// rows says where the times of a leaf are.
+type rows struct {
+	stretch
 	skips  []byte // for each row that is passed over, the index of the leaf's next point
 	extras []byte // an index and a time for each point that has no row
 }
@@ -49,13 +61,11 @@ func (c *cursor) rows(s *rows) bool {
 	if head[0] != formRows {
 		return false
 	}
-	at := c.at + head.size()
-	first, offset, size := head.line()
-	s.first, s.offset, s.size, s.row = first, int(offset), int(size), int(c.b[at])
+	at := c.at + head.size() + 1
+	s.stretch = head.stretch()
 	s.skips = s.skips[:0]
 	s.extras = s.extras[:0]
-	at++
-	if head[2]>>4 != 0 {
+	if !head.namesStretch() {
 		skips, extras := at+2, at+2+int(c.b[at])
 		if at = extras + int(c.b[at+1])*extraSize; at <= c.end {
 			s.skips, s.extras = append(s.skips, c.b[skips:extras]...), append(s.extras, c.b[extras:at]...)
