@@ -122,8 +122,8 @@ func TestNoNodeKeepsASeriesThatSkipsWindowsOrSpans(t *testing.T) {
 		sim.Seeds(t, 1, func(seed uint64) sim.Result {
 			return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 1, windows: count * every} }, func(r *rig) {
 				var points []point
-				for i := range time.Duration(count) {
-					points = append(points, point{key{r.ledger.series[0], sim.Epoch.Add(-(i + 1) * history / count).UnixNano()}, 1})
+				for i := range count {
+					points = append(points, point{key{r.ledger.series[0], sim.Epoch.Add(-time.Duration(i+1) * history / count).UnixNano()}, 1})
 				}
 				r.Must(r.write(r.Any(), points))
 				r.sealVia(r.Any())
