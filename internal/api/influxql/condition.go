@@ -52,13 +52,10 @@ func (c *conditions) require(e ql.Expr) error {
 		return c.require(both.RHS)
 	}
 	t, err := c.test(e)
-	if len(c.Formula) > 0 {
-		t = apply("AND", term{Formula: c.Formula}, t)
+	if err != nil {
+		return err
 	}
-	if c.Formula = t.Formula; err == nil && (len(c.Operands) > fold.MaxOperands || len(c.Formula) > maxTerms) {
-		return refuse("the conditions on values have over %d terms and operators, or over %d fields and tag comparisons", maxTerms, fold.MaxOperands)
-	}
-	return err
+	return c.Require(t.Formula)
 }
 
 func (c *conditions) test(e ql.Expr) (term, error) {
@@ -144,9 +141,5 @@ func applyInWhere(op string, args ...term) term {
 }
 
 func (c *conditions) operand(o fold.Operand) term {
-	at := slices.Index(c.Operands, o)
-	if at < 0 {
-		at, c.Operands = len(c.Operands), append(c.Operands, o)
-	}
-	return inputTerm(at, false)
+	return inputTerm(c.Place(o), false)
 }

@@ -7,8 +7,6 @@ import (
 
 	ql "github.com/influxdata/influxql"
 
-	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/plan"
 )
 
@@ -69,35 +67,18 @@ func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel select
 	if sel.from != nil {
 		known = sel.from.schema()
 	} else if st.HasWildcard() || isRaw(st) && len(st.Fields) > 1 {
-		reduce := chart.Reduction{Others: chart.BlankOthers}
-		if groupsByAll(st) {
-			reduce.Keep = plan.SourceLabels
-		}
-		found, err := s.List(ctx, plan.Selection{Labels: sel.Sources, Start: math.MinInt64, End: math.MaxInt64}, reduce)
+		stored, err := s.Schema(ctx, sel.WholeWeeks(), groupsByAll(st))
 		if err != nil {
 			return nil, err
 		}
-		if groupsByAll(st) {
-			for _, label := range plan.UnfixedLabels(found) {
-				st.Dimensions = append(st.Dimensions, &ql.Dimension{Expr: &ql.VarRef{Val: label}})
-			}
+		for _, label := range stored.Unfixed {
+			st.Dimensions = append(st.Dimensions, &ql.Dimension{Expr: &ql.VarRef{Val: label}})
 		}
-		for _, one := range found {
-			for key := range plan.Tags(one.Device) {
-				known.tags[key] = struct{}{}
-			}
-		}
-		if weeks := sel.WholeWeeks(); weeks.Start > math.MinInt64 || weeks.End < math.MaxInt64 {
-			weeks.Labels = sel.Sources
-			if found, err = s.List(ctx, weeks, chart.Reduction{Others: chart.DropOthers}); err != nil {
-				return nil, err
-			}
-		}
-		for _, one := range found {
-			if name := series.Field(one.Name); name == one.Name {
+		known.tags = stored.Tags
+		for name, field := range stored.Fields {
+			known.fields[name] = ql.String
+			if field.Numbers {
 				known.fields[name] = ql.Float
-			} else if known.fields[name] == ql.Unknown {
-				known.fields[name] = ql.String
 			}
 		}
 	}

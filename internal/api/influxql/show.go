@@ -121,13 +121,13 @@ func (m byMeasurement) tables(offset, limit int, columns ...string) []plan.Table
 func (s *session) showFieldKeys(ctx context.Context, st *ql.ShowFieldKeysStatement) ([]plan.Table, error) {
 	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources}, st.SortFields,
 		chart.Reduction{Keep: []string{series.MeasurementLabel}, Others: chart.DropOthers, Types: true})
-	types, fields := map[string]fieldTypes{}, byMeasurement{}
+	types, fields := map[string]plan.FieldTypes{}, byMeasurement{}
 	for _, one := range found {
 		measurement := plan.NameOf(one, series.MeasurementLabel)
 		if types[measurement] == nil {
-			types[measurement] = fieldTypes{}
+			types[measurement] = plan.FieldTypes{}
 		}
-		types[measurement].add(one.Name)
+		types[measurement].Add(one.Name)
 	}
 	for _, one := range found {
 		if series.IsText(one.Name) {

@@ -161,10 +161,9 @@ func (s *session) markSelected(ctx context.Context, outer *ql.SelectStatement, s
 		sel.Start, sel.End = max(sel.Start, start), min(sel.End, end)
 	}
 	sel.Labels = sources.And(plan.OneOf(namesIn(st.Fields)))
-	found, err := s.List(ctx, sel.WholeWeeks(), chart.Reduction{Others: chart.DropOthers})
-	stored := func(name string) bool { return slices.Contains(found, series.Series{Name: name}) }
+	fields, err := s.Fields(ctx, sel.WholeWeeks())
 	for _, ref := range refs {
-		if stored(ref.Val+series.TextMark) && !stored(ref.Val) {
+		if stored := fields[ref.Val]; stored.Text && !stored.Numbers {
 			ref.Type, marked = ql.String, true
 		}
 	}
@@ -177,21 +176,12 @@ func (s *session) markCompared(ctx context.Context, st *ql.SelectStatement, sour
 	if len(names) == 0 {
 		return false, nil
 	}
-	found, err := s.List(ctx, plan.Selection{Labels: sources.And(plan.OneOf(names)), Start: math.MinInt64, End: math.MaxInt64},
-		chart.Reduction{Keep: []string{series.MeasurementLabel}, Others: chart.DropOthers})
-	found = slices.DeleteFunc(slices.Clone(found), func(one series.Series) bool { return !series.IsText(one.Name) })
-	if err != nil || len(found) == 0 {
+	s.textFields, err = s.TextFields(ctx, sources, names)
+	if len(s.textFields) == 0 {
 		return false, err
 	}
-	tags, err := s.tagKeys(ctx, sources)
-	s.textFields = map[string][]string{}
-	for _, one := range found {
-		if name, measurement := series.Field(one.Name), plan.NameOf(one, series.MeasurementLabel); !tags[measurement][name] {
-			s.textFields[name], marked = append(s.textFields[name], measurement), true
-		}
-	}
 	st.Condition = ql.RewriteExpr(st.Condition, func(e ql.Expr) ql.Expr { return s.onTextField(e, oneMeasurement(st)) })
-	return marked, err
+	return true, nil
 }
 
 // onTextField has a comparison test the field in those measurements where its name is one, and the tag in any others.

@@ -10,7 +10,6 @@ import (
 
 	ql "github.com/influxdata/influxql"
 
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/plan"
 )
@@ -121,7 +120,7 @@ func (s *session) checkTexts(ctx context.Context, st *ql.SelectStatement, sel se
 	}
 	fields, someSeries := plan.OneOf(namesIn(st.Fields)), false
 	for _, labels := range []plan.Filter{sel.Labels.And(fields), sel.Sources.And(fields), sel.Sources} { // the cheapest first
-		keys, err := s.tagKeys(ctx, labels)
+		keys, err := s.TagKeys(ctx, labels)
 		if err != nil {
 			return err
 		}
@@ -172,21 +171,4 @@ func (t textName) isTag(keys map[string]map[string]bool, answered map[string]boo
 		}
 	}
 	return slices.ContainsFunc(slices.Collect(maps.Values(keys)), func(of map[string]bool) bool { return of[t.name] })
-}
-
-// tagKeys returns the labels that each measurement has in some series, at any time.
-func (s *session) tagKeys(ctx context.Context, labels plan.Filter) (map[string]map[string]bool, error) {
-	found, err := s.List(ctx, plan.Selection{Labels: labels, Start: math.MinInt64, End: math.MaxInt64},
-		chart.Reduction{DropName: true, Keep: []string{series.MeasurementLabel}, Others: chart.BlankOthers})
-	keys := map[string]map[string]bool{}
-	for _, one := range found {
-		measurement := plan.NameOf(one, series.MeasurementLabel)
-		if keys[measurement] == nil {
-			keys[measurement] = map[string]bool{}
-		}
-		for key := range series.Labels(one.Device) {
-			keys[measurement][key] = true
-		}
-	}
-	return keys, err
 }

@@ -7,22 +7,7 @@ import (
 	"slices"
 
 	ql "github.com/influxdata/influxql"
-
-	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/query/plan"
 )
-
-// fieldTypes has the type of each field. As in InfluxDB, one series of floats makes a field of floats.
-type fieldTypes map[string]series.Type
-
-// add takes a name from a listing with types.
-func (types fieldTypes) add(marked string) {
-	name, as := series.CutMark(marked)
-	if _, seen := types[name]; !seen || as == series.Float {
-		types[name] = as
-	}
-}
 
 // integersIn returns those of the names in a condition that are integers, if that matters.
 func (s *session) integersIn(ctx context.Context, sel selection, where ql.Expr) (map[string]bool, error) {
@@ -93,20 +78,7 @@ func (s *session) integersAmong(ctx context.Context, sel selection, names []stri
 
 // storedIntegers looks at the sources' series in the weeks that the range touches, whatever their tags.
 func (s *session) storedIntegers(ctx context.Context, sel selection, names []string) (map[string]bool, error) {
-	if len(names) == 0 {
-		return nil, nil
-	}
-	weeks := sel.WholeWeeks()
-	weeks.Labels = sel.Sources.And(plan.OneOf(names))
-	found, err := s.List(ctx, weeks, chart.Reduction{Others: chart.DropOthers, Types: true})
-	types, integers := fieldTypes{}, map[string]bool{}
-	for _, one := range found {
-		types.add(one.Name)
-	}
-	for name, as := range types {
-		integers[name] = as == series.Integer
-	}
-	return integers, err
+	return s.IntegersAmong(ctx, sel.WholeWeeks(), names)
 }
 
 // namesIn returns the distinct names of fields and tags under a node.

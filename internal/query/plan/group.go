@@ -14,7 +14,7 @@ import (
 type Grouping struct {
 	Keys     []string
 	Patterns []*regexp.Regexp
-	All      bool // it has *, and so takes the UnfixedLabels too
+	All      bool // it has *, and so takes the unfixedLabels too
 }
 
 // grouped is one chart and the group that it falls in.
@@ -72,7 +72,7 @@ func (g Grouping) expand(charts []grouped) []string {
 		}
 	}
 	if g.All {
-		for _, label := range UnfixedLabels(all) {
+		for _, label := range unfixedLabels(all) {
 			keys[label] = true
 		}
 	}
@@ -82,9 +82,9 @@ func (g Grouping) expand(charts []grouped) []string {
 // SourceLabels is those that FROM chooses by. They are no tags.
 var SourceLabels = []string{series.DatabaseLabel, series.MeasurementLabel, series.PolicyLabel}
 
-// UnfixedLabels returns the SourceLabels in which some series of one measurement differ. FROM may have several databases, and
+// unfixedLabels returns the SourceLabels in which some series of one measurement differ. FROM may have several databases, and
 // the names autogen and _none each stand for series with that label and for those with none.
-func UnfixedLabels(all []series.Series) (labels []string) {
+func unfixedLabels(all []series.Series) (labels []string) {
 	for _, label := range SourceLabels {
 		values := map[string]string{} // by measurement
 		for _, s := range all {

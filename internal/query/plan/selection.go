@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -20,24 +19,6 @@ type Selection struct {
 	Over       *Subquery // nil for the store
 	Unnamed    bool      // FROM names only that measurement
 	Spared     bool      // a listing counts the values that retention has spared as points
-}
-
-// FieldsAmong returns those of some names that are fields of the sources in the range.
-func (s *Session) FieldsAmong(ctx context.Context, sel Selection, names []string) (fields []string, err error) {
-	if len(names) == 0 {
-		return nil, nil
-	}
-	if sel.Over != nil {
-		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !sel.Over.Numbers()[name] }), nil
-	}
-	sel.Labels = sel.Sources.And(OneOf(names))
-	found, err := s.List(ctx, sel, chart.Reduction{Others: chart.DropOthers})
-	for _, one := range found {
-		if slices.Contains(names, one.Name) {
-			fields = append(fields, one.Name)
-		}
-	}
-	return fields, err
 }
 
 // scope returns nil if the selection can hold no points.
@@ -57,22 +38,6 @@ func (s *Session) scope(sel Selection) (*chart.Scope, error) {
 		scope.Selectors = append(scope.Selectors, text)
 	}
 	return scope, nil
-}
-
-// Condition is the part of WHERE that the choice of series does not settle, since it is about values.
-type Condition struct {
-	Formula  formula.Formula
-	Operands []fold.Operand
-}
-
-// Fields returns the names of those that it needs.
-func (c *Condition) Fields() (names []string) {
-	for _, o := range c.Operands {
-		if o.Field != "" {
-			names = append(names, o.Field)
-		}
-	}
-	return names
 }
 
 // MaxListed bounds the rows that a SHOW statement finds, before its OFFSET and LIMIT.
