@@ -9,3 +9,4 @@ mutant kinds-counted storage/home/read.go 'found[unsure[i].Series] = n > 0' 'fou
 mutant kinds-beside gateway/kinds.go 'return l.YieldsToNumbers && found' 'return false && found' ./internal/e2e -run WhateverStandsBeside
 mutant text-any-pattern api/influxql/select.go '!selected && !testsForAnyText(st)' '!selected' ./internal/e2e -run OnTextAgree
 mutant text-outer api/influxql/subquery.go 'if columns[name] == ql.String {' 'if columns[name] == ql.Time {' ./internal/e2e -run OnTextAgree
+mutant text-beside-tag query/plan/names.go 'if !tags[measurement][name] {' 'if tags != nil {' ./internal/query/plan -run WhereItIsNoTag
