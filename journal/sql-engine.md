@@ -15,7 +15,7 @@ The cluster can filter, divide into windows and aggregate. Something else must d
 | Engine | Our own typed evaluator, which refuses whatever it has no rule for | SQLite answered 16% of random statements wrongly, and ours none |
 | `numeric` | `cockroachdb/apd/v3`, which was not tried | `2.5`, `avg` of integers and `extract` are of that type |
 
-The trial programs are in [sql-engines.patch](../experiments/lost/sql-engines.patch). The reference was Debian's PostgreSQL 15.18 on loopback, in the locale `C`.
+The trial programs are in `experiments/lost/sql-engines.patch`. The reference was Debian's PostgreSQL 15.18 on loopback, in the locale `C`.
 
 ## What the libraries cost
 
