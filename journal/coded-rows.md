@@ -27,7 +27,7 @@ Ordinals go by the order of a part's columns, and a row by places. A permutation
 | Layout | Bytes in the log | Reading one series of each device | All series of three |
 |---|---|---|---|
 | Plain | 8.1 / 4.8 / 4.8 | 1 | 1 |
-| Lists of counts, times and values, each with its own sizes ([patch](../experiments/lost/rows-as-streams.patch)) | 6.0 / 2.6 / 1.4 | 3.1 / 2.6 / 1.5 | 2.7 / 2.6 / 1.7 |
+| Lists of counts, times and values, each with its own sizes (`experiments/lost/rows-as-streams.patch`) | 6.0 / 2.6 / 1.4 | 3.1 / 2.6 / 1.5 | 2.7 / 2.6 / 1.7 |
 | One directory, and a unit for each place | 4.6 / 2.6 / 1.4 | 1.9 / 2.0 / 1.2 | 1.8 / 2.1 / 1.3 |
 | A sum for each word of the directory, and a loop for lines | 4.7 / 2.7 / 1.4 | 1.6 / 1.6 / 0.9 | 1.4 / 1.5 / 0.9 |
 | **One pass, which loads where the middle row has the place** | About the same | 1.3 / 1.2 / 0.7 | 1.0 / 1.05 / 0.6 |
