@@ -72,7 +72,10 @@ On the way, an overview was found to wait for an hour if its last side file took
 | The same with 4,096 | 1,275 | 6.6 | 27 | 26.0 | 16.6 |
 | Six nodes, the nearest holder builds | 1,695 | 12.5 | 55 | 26.4 | 17.1 |
 | And none for runs of under 2,048 points | 1,447 | 8.5 | 28 | **39.1** | **23.1** |
+| Six nodes again, the nearest holder builds | 1,791 | 12.8 | 55 | 25.1 | 17.0 |
+| And the rule as it stands | 1,789 | 14.2 | 53 | 29.4 | 19.8 |
 
+The last row built its levels as the one before did, so we put its 17% down to where the slices happened to lie. That was not checked.
 So short runs go without levels only where every replica holds the slice, and need not borrow them. Charts of few points, which allow fewer raw ones, were not measured.
 Do not trust all of the gain in disk: those files are about 9 bytes a point, and the posts' bytes halved too, for a reason that we did not find.
 
