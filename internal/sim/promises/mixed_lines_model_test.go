@@ -21,7 +21,8 @@ import (
 // Each device has a line in each slot of 260 days. The widest span of days then has two leaves of each field.
 const mixedDevices, mixedSlots, mixedStep = 3, 260 * 8, oneDay / 8
 
-var mixedFields = []string{"a", "b", "count", "flag", "mode", "rare", "smooth", "wide"}
+// A row needs eight fields, even if b and rare are missing.
+var mixedFields = []string{"a", "b", "c", "count", "d", "flag", "mode", "rare", "smooth", "wide"}
 
 // mixedLines sends lines that have every kind of value, and knows what the cluster should have.
 type mixedLines struct {
@@ -117,29 +118,22 @@ func (m *mixedLines) load() {
 
 // trickle sends small requests, which stay in the heads as rows.
 func (m *mixedLines) trickle(from int) {
-	for range 12 {
-		to := from + 1 + m.World.Rand.IntN(3)
-		m.post(from, to)
-		from = to
+	for _, lines := range []int{1, 1, 2, 1, 3, 1, 1} {
+		m.post(from, from+lines)
+		from += lines
 	}
 }
 
-// deleteSome returns the first slot that it has freed.
-func (m *mixedLines) deleteSome() (from int) {
-	w := m.World
-	from, field := w.Rand.IntN(mixedSlots), mixedFields[w.Rand.IntN(len(mixedFields))]
+// deleteSome deletes some slots of the series that a selector and a function both pick, and returns the first.
+func (m *mixedLines) deleteSome(selector string, picks func(series.Series) bool) (from int) {
+	from = m.World.Rand.IntN(mixedSlots)
+	to := from + 16<<m.World.Rand.IntN(6)
 	m.deletes++
-	d := chart.Deletion{Selectors: []string{field}, Start: mixedSlot(from), End: mixedSlot(from + 1<<w.Rand.IntN(10)), ID: fmt.Sprint(m.deletes)}
-	doomed := func(of series.Series) bool { return series.Field(of.Name) == field }
-	if w.Chance(0.5) {
-		which := w.Rand.IntN(mixedDevices)
-		d.Selectors = []string{fmt.Sprintf(`{turbine="T%d"}`, which)}
-		doomed = func(of series.Series) bool { return of.Device == device(which) }
-	}
+	d := chart.Deletion{Selectors: []string{selector}, Start: mixedSlot(from), End: mixedSlot(to), ID: fmt.Sprint(m.deletes)}
 	_, err := m.deleteVia(m.Any(), d)
 	m.Must(err)
 	for of, points := range m.model {
-		maps.DeleteFunc(points, func(t int64, _ string) bool { return doomed(of) && d.Start <= t && t < d.End })
+		maps.DeleteFunc(points, func(t int64, _ string) bool { return picks(of) && d.Start <= t && t < d.End })
 	}
 	return from
 }

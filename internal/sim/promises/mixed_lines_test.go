@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
@@ -47,9 +48,10 @@ func (m *mixedLines) awaitSpans() {
 
 // correct changes some old points, and leaves late rows in the heads.
 func (m *mixedLines) correct() {
-	m.trickle(m.deleteSome())
+	field := mixedFields[m.World.Rand.IntN(len(mixedFields))]
+	m.deleteSome(field, func(of series.Series) bool { return series.Field(of.Name) == field })
 	m.replaceSome()
-	m.trickle(m.World.Rand.IntN(mixedSlots))
+	m.trickle(m.deleteSome(anySeries, func(series.Series) bool { return true }))
 }
 
 // expireSome has retention end within a wide span, and between two slots.
