@@ -27,9 +27,9 @@ func Accumulate(x []int64) {
 	}
 }
 
-// AccumulateTimes is Accumulate so many times over. It is quickest for a multiple of 64 numbers.
+// AccumulateTimes is Accumulate so many times over. It is quickest for a multiple of 32 numbers.
 func AccumulateTimes(x []int64, times int) {
-	const block, mostTimes = 64, 8 // the assembly's frames have room for that many totals
+	const block, mostTimes = 32, 8 // the assembly's frame has room for that many totals
 	if tier != Portable && len(x) > 0 && len(x)%block == 0 && times > 1 && times <= mostTimes {
 		accumulateBlocksAsm(&x[0], len(x), times)
 		return

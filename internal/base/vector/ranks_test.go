@@ -50,7 +50,7 @@ func TestAccumulate(t *testing.T) {
 func TestAccumulateTimes(t *testing.T) {
 	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
 		if r.IntN(4) > 0 {
-			n = 64 * r.IntN(6)
+			n = 32 * r.IntN(12)
 		}
 		x, times := make([]int64, n, n+Lanes), r.IntN(10)
 		for i := range x {
