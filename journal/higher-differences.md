@@ -1,6 +1,6 @@
 # Differences of higher order for calculated values
 
-**Stands.** A calculated signal takes a fifth of the bytes, and its warm charts cost up to 1.8 times the CPU.
+**Stands.** A calculated signal takes a fifth of the bytes, and its warm charts cost up to 1.6 times the CPU.
 
 ## The problem
 
@@ -9,7 +9,7 @@ A float64 with no noise is no short decimal, and its bits change by more than 32
 ## The design
 
 A leaf stores differences of the values' bits, of an order up to 7, in an ordinary column. The first few, and those where the exponent changes, are listed apart.
-The order comes from three samples of 12 numbers, so a noisy signal is turned down after two rounds of subtraction. Decoding is one running sum for each order, and a stepwise column gives one of them at no cost.
+The order comes from three samples of 12 numbers, so a noisy signal is turned down after two rounds of subtraction. Decoding takes a running sum for each order, all in one pass, and a stepwise column gives one of them at no cost.
 
 | Bytes a value in leaves, at 100,000 points | |
 |---|---|
@@ -30,7 +30,16 @@ By `go run -C experiments ./cold -series mix_calculated -days 0.0417,1,7,30,90`,
 | Reads | 2.3; 2.3 | 2.5; 2.5 | 8.4; 4.0 | 45; 16 | 129; 32 |
 | Warm ns a bucket, median | 41; 44 | 145; 223 | 765; 1,372 | 2,451; 2,946 | 3,115; 3,779 |
 
-A point decodes in 2.5 ns against 1.35, and the running sums are over a third of that. It is kept for the disk, the cache and cold charts.
+It is kept for the disk, the cache and cold charts. That table is from before the steps below. For those, five programs shared one core and drew the same charts, three times. The cells are medians of CPU over version 2's.
+
+| Step | Day | 7 days |
+|---|---|---|
+| A pass for each order | 1.58 | 1.74 |
+| All orders in one pass, on transposed blocks, in AVX-512 | 1.45 | 1.59 |
+| Integer columns multiply by a 32-bit unit, in AVX-512 | 1.45 | 1.53 |
+| **The one pass has only its AVX2 form** | **1.45** | **1.58** |
+
+Three sums of a leaf take 136 ns, against 153 in passes with AVX-512 and 235 with AVX2. The sums were only a quarter of a week's chart, so no quicker loop can reach 1.05. Grouped columns and the listed numbers are most of the rest.
 
 ## Options
 

@@ -78,7 +78,11 @@ Whole dashboards of 120 series over the last 91 days, on six nodes and a quiet m
 | The same, reads | 5,037 to 5,799 | 4,435 to 5,392 | 0.87 | 0.4 |
 | `scada`, 90 days | 210 to 242 | 188 to 209 | 0.86 | 0.5 |
 
-Each period lasted 2 s, and the hour's began 1.5 s after the nodes did, so it includes their start. We did not find out whether that explains its 1.20.
+Each period lasted 2 s, and the hour's began 1.5 s after the nodes did, so it includes their start. On three nodes that had loaded 8 days, `experiments/compare/builds` gives an hour 1.04 of 0.6.1 for the mix, and 1.03 for `scada` and for a day on the grid. Profiles show no single cause for that rest. With turns of 6 dashboards, not 30, `scada` had 1.09.
+
+The cold row probably includes the building of the grid's levels, which goes on after a restart at a core for each node. In our first profile of a cold chart, that was three quarters of the samples. So let the nodes go idle before `--cold`.
+One idle node then took 190 to 200 ms for 90 days of 60 series, against 310 to 340 in 0.6.1. That is 0.62, with 0.45 of the bytes and 0.59 of the reads. Those are three runs each on a busy host, and not in turn.
+The same chart takes about 110 ms warm. The kernel has 30% of the cold time, and a third of that zeroes the cache's new pages.
 
 ## What is left
 

@@ -55,6 +55,7 @@ It is kept because the cache and the disk hold twice as much history, and seals 
 | A run's first 48th keeps its own times | By count: a long chart reads each run's first leaves with its sieve, and would need a second read for each run. It costs 0.06 bytes a point |
 | Shifted leaves stay in 32-bit fields, on the line of the block before | After a missed row, a day's chart went from 2.3 times the CPU to 1.8 |
 | The second block is kept for the next leaf | From 1.8 to 1.25 |
+| A chart decodes up to 16 leaves and then their blocks, and those leaves take the short cut of even ones | A day's dashboard of 60 fields went from 1.17 times 0.6.1's CPU to 1.05. An hour's is 1.01, a week's 1.00, and one field's day 1.08. Going to and fro had looked each up in the cache anew |
 | A clock is made only when a probe finds a follower | Seals that share nothing went from 43% slower to 12% |
 | A leader moves onto just the blocks that are used, and only runs that share have a record | It first moved whole or not at all, and every entry was 17 bytes wider. Of 300 random files 8 were over 5% larger than in version 2, and one by 27%. The two were mended together |
 
@@ -66,13 +67,15 @@ A hole in the first also costs each follower its leaves there or, if it is over 
 The first field then kept its own times, so they were stored twice. Now it follows the new clock: in the slice's tests, a file whose first field lacks a third has as many bytes of times as a whole one.
 Two clocks are still left if the hole is in the first leaf, or if the old clock has another follower. And a new leader that lacks a point here and there makes a clock that is about half as large again.
 
+The dashboards are of three whole nodes at rest, by `experiments/compare/builds` with `--fleet lines --devices 1 --series 60 --history 8d`: medians of five rounds in turn.
+
 ## Not built
 
 | Option | Why not |
 |---|---|
 | Summaries that name points by row | The only way to 2.0. The same values on an even clock take 1.41, so it would be about 1.7. But each of a chart's 1,500 picks would need its block, in 30 MB of clock for 90 days. That is an estimate, and was not tried |
 | Candidates' times as ticks and jitter | They take 39 bits each and 0.54 bytes a point. By count, 31 bits would save 4% of the file, for a slower page |
-| A cache of decoded blocks for a dashboard | A block is decoded for each field that reads it. That is the work that its own column took, and by estimate no more than a copy of 2 KB from a shared cache |
+| A cache of decoded blocks for a dashboard | A block is decoded for each field that reads it. That is the work that its own column took, and 16% of a day's dashboard of 60 fields. To save it, each core would keep 340 KB for a day at 1 Hz, and need a device's fields in turn. It is the only way that we know to get below 0.6.1 there |
 | A clock that is the union of its runs' times | It needs two passes. With one point in 100 missing from each field, extras and skips cost 0.14 bytes a point |
 | Moving an outgrown clock's other followers onto its heir | Some would lose by it, so each would have to be coded twice to tell |
 
