@@ -1,0 +1,41 @@
+# The formats of version 7, measured together
+
+Each part's own entry has what it gains by itself. These runs have all parts, beside 0.6.1.
+
+## A live week
+
+`waysin -live 168h -fleet lines -devices 4 -each 4 -groups 1 -every 100s`, with 181 million points, read back. There was one run of each, begun together on four busy cores, so trust the bytes more than the times. The new build is `dc07c8a2`, from before the changes to [levels](../life-of-levels.md).
+
+| For a point | 0.6.1 | New | Target |
+|---|---|---|---|
+| CPU, ns: posts; seals and the rest | 557; 1,900 | 338; 1,769 | |
+| In all | 2,458 | **2,107** | Half |
+| Bytes to disk: posts; seals and the rest | 25.8; 130.7 | 10.4; 65.7 | |
+| In all | 157 | **76** | 60 |
+| Bytes between zones | 92 | **34** | 30 |
+
+An earlier run of 0.6.1, without the window's last merge, gave 2,357 ns, 152 and 90 bytes. The `mixed` fleet then gave 2,333 ns, 108 and 63. A model had said 130 and 90.
+
+Scaling `--slice` down would have been simpler than a quick clock, but levels have steps of real minutes, and would not have been built. The simulation was the other choice. We did not try it, since a week of heartbeats would outweigh the points.
+
+## Posts and backfills
+
+`waysin` on three nodes of a quiet 32-core machine, three times in turn, with the same builds. Posts use TLS. Three clusters ran at once, each on its own cores. The host withheld time in the first pair of runs.
+
+| | 0.6.1 | New |
+|---|---|---|
+| 100 posts a second: p50, ms | 61.9, 61.2, 61.4 | 4.0, 3.6, 3.8 |
+| 10,000: p50 | 86, 80, 78 | 17, 13, 13 |
+| Their p99 | 144, 131, 127 | 34, 32, 30 |
+| Their CPU, ns a point | 2,509, 1,998, 1,896 | **3,655, 3,452, 3,833** |
+| 32,000 from 16,000 connections, on four cores: p50 | 272, 90, 87 | 40, 30, 29 |
+| Their CPU, ns a point | 3,322, 1,728, 1,695 | 2,079, **2,123, 2,175** |
+| Their failed tries, counting the warm-up; not traced | 112,633, 9,282, 0 | 18,051, 0, 5,701 |
+| A backfill of `scada`: CPU, ns a point | 679, 514, 553 | 686, **602, 665** |
+| Its bytes to disk | 13.3, 13.1, 13.1 | 13.8, 14.0, 14.1 |
+
+The 32,000 were meant to saturate the nodes, but they used under three of the four cores. The tick then still spends idle ones, so this is no measure of posts for a CPU-second at saturation.
+
+## Scripts of known bugs
+
+At `5d8cfa1e`, 113 of 120 scripts on losses, deletes, recovery, answers, limits and nodes passed. Six of the others are among those that [failed before](fixes-0.7.0.md), and `known_k17_posts_never_catch_up` had too few cores to start.
