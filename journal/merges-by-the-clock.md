@@ -21,7 +21,8 @@ Costs are of seals and all that follows them, for a point. Dashboards have 120 s
 
 A further step costs far less than the model said, since seals and their fixed costs are much of the rest. The last row leaves about as many runs as 0.6.1. The chosen one costs 0.94 to 1.08 of it, so most of the distance from 0.6.1 on long `lttb` charts is not in the runs.
 Part of it was [going to and fro between leaves and their clock](shared-clocks.md#what-each-step-gained). With that mended, one device and `-every 600s -seal-every 600s -chart-every 23` gave 1.05 of 0.6.1 for a day and 1.13 for a week. That is one run of both at once on a very busy host.
-It also gave 1.35 for an hour, which is 1.01 at rest, and 1.01, 1.03 and 1.18 on the grid. The hour is asked first after a seal, so it may include the seal's last work. We did not check that.
+It also gave 1.35 for an hour, which is 1.01 at rest, and 1.01, 1.03 and 1.18 on the grid. The hour is asked first after a seal, so dashboards now wait for half a second of rest.
+One run of 36 hours then gave 0.95 for an hour, 1.06 for a day and 1.09 for all of it, and 0.98, 1.11 and 1.10 on the grid. We have not found what the grid's tenth is.
 The benchmark ends before the window has gone quiet, so no row has its last merge.
 
 **The rule by itself**, with periods of 12 h, 2 h and 20 min and nothing else new, on four devices: 886 ns against 1,386, 64 bytes to disk against 106, and 38 between zones against 68. Dashboards cost 0.97 and 1.00 of 0.6.1's for an hour, 1.05 and 1.08 for a day, and 1.13 and 1.19 for a week.

@@ -45,6 +45,7 @@ func (d *dashboards) afterSeal(ctx context.Context, c *cluster, start, now int64
 	if *chartEvery == 0 || d.seals%*chartEvery != 0 || now-start < int64(24*time.Hour) {
 		return nil
 	}
+	c.awaitRest(500 * time.Millisecond) // or else the first kind pays for the seal's last work
 	for i := range d.kinds {
 		kind := &d.kinds[i]
 		for repeat := range 1 + dashboardRepeats {
