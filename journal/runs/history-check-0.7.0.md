@@ -54,3 +54,45 @@ These had the checker as it was, `-everyleft`, and six to eight cores of their o
 
 Both times a node had just gone deaf. In this run a leader asked the gateway whether it still waited, heard nothing for 2 s, and answered 503. The command's repeat has a condition, and got 409. Nothing was lost.
 Release 0.6.1 has the same code for that question, but was not seen to fail so.
+
+## Spans, clocks and coded rows
+
+Another model that wrote none of the code checked [the formats of version 7](../formats-of-version-7.md). Its extension is `experiments/history-check/lines-and-spans.patch`, which applies after `held-values.patch`.
+**No run showed a lost write or a wrong answer, but two of ten failed.** All had `-everyleft`, and six cores of a busy host, which a run's final check or a build sometimes shared.
+
+The profile `lines` has devices of 9 to 60 fields with one jittered clock and missing fields, and 280 windows of history. `steps` has 1.5 million points a series, which are stepped, clamped, counted, calculated or subnormal.
+From run 3 on, both also have long replacements, and charts that race late points and a seal. From run 5 on, those replacements take four seconds to send, and there are more late points.
+
+| Run | Commit | Flags | Faults | Changes | Reads | Result |
+|---|---|---|---|---|---|---|
+| 1 | `fed1308e` | `lines`, any fault, backups, `-selftest`, 4 min | 14 | 77,370 | 14,773 | Passed |
+| 2 | `fed1308e` | `steps`, backups, 4 min | 30 | 79,240 | 14,389 | Passed. Its check was stopped after 8 min in the oracle's subnormal arithmetic. The same record was checked once that was quicker |
+| 3 | `d44962ce` | `lines`, `-ops join,idle,join,drain,remove`, 8 to 13 nodes, 3.5 min | 21 | 77,576 | 12,601 | Passed |
+| 4 | `d44962ce` | `lines`, `-previous` 0.6.1, 3 min, with 25 s in a mixed cluster | 17 | 63,631 | 11,603 | Passed |
+| 5 | `f3cb946a` | As 3, with no quiet times, 2.5 min | 10 | 51,461 | 8,648 | Passed |
+| 6 | `f3cb946a` | `light`, `-place team -ops place+rename,idle -offload 1m`, 9 nodes, 3.5 min | 9 | 66,635 | 9,565 | Passed, with five rounds of moves |
+| 7 | `f3cb946a` | `live`, any fault, backups, `-selftest`, 4 min | 9 | 110,303 | 34,893 | Passed |
+| 8 | `f3cb946a` | `steps`, 2 min | 13 | 39,900 | 7,035 | Passed |
+| 9 | `f3cb946a` | `lines`, `-faults term,rolling,pause,isolate,deaf`, 2 min | 9 | 48,774 | 8,365 | **Failed**, by the checker's fault: a field's outage made `import --replace` ask for `--across-gaps`, as documented. The checker now passes that when asked |
+| 10 | `a418fd7d` | As 9, with `-memory 512MiB` so that replacements are spooled, 100 s | 6 | 37,500 | 6,699 | **Failed.** A chart and a listing got `overloaded` at once through healthy nodes, during `rolling` and `deaf`. The host's load was 96 at its start. Not traced |
+
+The project's own check ran three times, and kept every promise.
+
+| Commit | Command |
+|---|---|
+| `d44962ce`, `a418fd7d` | `scripts/rolling-upgrade.sh`, from 0.6.1, back, and up for good |
+| `d44962ce` | `check local --tmpfs --slice 10s --rounds 2 --fault power,power-all,power-cut,old-disk-in-power-cut,stalled-disk,failed-fsync,power-all`, which drops unsynced writes. `experiments/powercut` only kills processes, and was not run |
+
+### What the load reached
+
+Runs 1, 2, 3, 5, 9 and 10 had builds with `-cover`, whose counts a killed node loses. In run 2, the new files of storage, formats, sampling, the gateway and replication had 2,757 of 3,130 statements run.
+
+| Part | Evidence |
+|---|---|
+| Spans and clocks | The nodes' files after runs 1 to 5 had runs of 4, 16 and 64 windows, and runs on shared clocks. Run 4 had both versions of the slice |
+| Links and arcs | Every statement of `sample/links.go` and `sample/arcs.go`, in run 2 |
+| Coded rows, higher differences, merges on holders, reused segments | Over 88% of `head/coder.go`, `slice/differences.go`, `holder/ownmerge.go` and `raftlog/reuse.go`, in run 1 |
+| Planning again | Seen only in run 5, and never after two denials |
+| Replacements that are sent again | Only from memory, in run 5. Long ones were spooled, but none was seen to be read back |
+
+**Not checked:** `holder/download.go`, a merge whose copies differ, spans with S3 or a standby, merges by the clock over real hours, and devices of many fields beside renames or placement by a label. Only the project's own check had power cuts and slow disks, and it has no old history.
