@@ -36,6 +36,20 @@ Scaling `--slice` down would have been simpler than a quick clock, but levels ha
 
 The 32,000 were meant to saturate the nodes, but they used under three of the four cores. The tick then still spends idle ones, so this is no measure of posts for a CPU-second at saturation.
 
+## A burst of dashboards
+
+`bench --fleet mix --devices 4 --history 7d --json-answers --warm-up 15s --burst 700 --duration 12s --fault pause:busiest --fault-for 10s`, on six nodes of that machine, four times in turn. The new build is `a418fd7d`. No request failed, and all 490 checked series were exact.
+The host withheld much time in the first three runs, which are the first two of 0.6.1 and the first of the new build. So compare the last two pairs.
+
+| | 0.6.1 | New |
+|---|---|---|
+| p99, healthy, ms | 825, 273, 77, 64 | 312, 49, 56, 49 |
+| p99 with a node paused | 360, 132, 117, 75 | 150, 66, 65, 46 |
+| p50 of 200 series over 7 days, healthy | 438, 166, 66, 61 | 127, 45, 42, 44 |
+| CPU of a dashboard, healthy, ms | 64, 58, 49, 41 | 61, 47, **50, 46** |
+| The same, with a node paused | 52, 50, 48, 42 | 47, 43, 44, 34 |
+| The slowest write, with a node paused | 499, 125, 105, 107 | 371, 19, 21, **257** |
+
 ## Scripts of known bugs
 
-At `5d8cfa1e`, 113 of 120 scripts on losses, deletes, recovery, answers, limits and nodes passed. Six of the others are among those that [failed before](fixes-0.7.0.md), and `known_k17_posts_never_catch_up` had too few cores to start.
+At `5d8cfa1e`, 115 of 122 scripts on losses, deletes, recovery, answers, limits and nodes passed. Six of the others are among those that [failed before](fixes-0.7.0.md), and `known_k17_posts_never_catch_up` had too few cores to start.
