@@ -7,6 +7,8 @@ import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
 const HOURS = 24;
 const DEVICES = 16;
+/** In hours. The day's slices merge into spans of this length a few seconds after they are sealed. */
+const LONGEST_SPAN = 16;
 
 let browser: Browser;
 let cluster: Cluster;
@@ -58,6 +60,7 @@ pageTest("Escape on the token dialog leaves a way back", async (page) => {
 /** Pauses three nodes without which some devices can be charted over the day, and others lack only some hours. */
 async function pauseSome(): Promise<{ paused: number[]; whole: number; partial: number; missing: number }> {
   type Lost = { start: number; end: number };
+  const hoursOf = (ranges: Lost[]) => ranges.reduce((sum, { start, end }) => sum + end - start, 0) / 3600e9;
   const lostOf = async (id: number): Promise<Lost[]> => {
     const series = [{ name: "heat", labels: { _measurement: "site", id: String(id) } }];
     const body = JSON.stringify({ series, start: "2010-01-01", end: "2010-01-02", timeout: "3s" });
@@ -69,7 +72,7 @@ async function pauseSome(): Promise<{ paused: number[]; whole: number; partial: 
     signal(paused, "SIGSTOP");
     const lost = await Promise.all(repeat(DEVICES, lostOf));
     const whole = lost.findIndex((ranges) => ranges.length === 0);
-    const partial = lost.findIndex((ranges) => ranges.length > 0 && ranges[0]!.end - ranges[0]!.start < 6 * 3600e9);
+    const partial = lost.findIndex((ranges) => ranges.length > 0 && hoursOf(ranges) <= LONGEST_SPAN);
     if (whole >= 0 && partial >= 0) return { paused, whole, partial, missing: lost[partial]!.length };
     signal(paused, "SIGCONT");
   }
