@@ -7,7 +7,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 work=$(mktemp -d)
-trap 'rm -rf "$work"' EXIT
+trap 'if (($? == 0)); then rm -rf "$work"; else echo "the record and the logs stay in $work"; fi' EXIT
 go build -race -tags checked -o "$work/shardline" ./cmd/shardline
 go build -o "$work/check" ./check
 

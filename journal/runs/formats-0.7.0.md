@@ -53,3 +53,10 @@ The host withheld much time in the first three runs, which are the first two of 
 ## Scripts of known bugs
 
 At `5d8cfa1e`, 115 of 122 scripts on losses, deletes, recovery, answers, limits and nodes passed. Six of the others are among those that [failed before](fixes-0.7.0.md), and `known_k17_posts_never_catch_up` had too few cores to start.
+
+## Exports that disagreed
+
+**Open, and not traced.** `scripts/race.sh` failed once at `a44caa9d`, with no race, and eight times "a chart differs from the reference". It had passed twice on the same product code.
+
+The six that it printed are exports of single series of one board, through node 1. Each "does not follow from the points in" one export of that board through the same node. That export began a second after the `pause` fault did, and took 11.8 s. The six began 4.6 s after it.
+We do not know which side was wrong, or whether the check was. The script removed the record. It now keeps that after a failure.
