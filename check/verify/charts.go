@@ -37,9 +37,24 @@ func (b *board) checkCharts() {
 			b.Checked["patched lines compared, "+op.Way()] += op.Patched
 		}
 		if !slices.EqualFunc(op.Lines, want, sameLine) {
-			b.fail(Inexact, "%s, %+v, does not follow from the points in %s", describe(op), op.Question, describe(whole))
+			b.fail(Inexact, "%s, %+v, does not follow from the points in %s: %s", describe(op), op.Question, describe(whole), difference(op.Lines, want))
 		}
 	}
+}
+
+// difference describes the first line in which an answer departs from the expected one.
+func difference(got, want []history.Line) string {
+	i := 0
+	for i < min(len(got), len(want)) && sameLine(got[i], want[i]) {
+		i++
+	}
+	at := func(lines []history.Line) string {
+		if i == len(lines) {
+			return "no line"
+		}
+		return fmt.Sprintf("series %d with %d of %d points", lines[i].S, len(lines[i].T), lines[i].Raw)
+	}
+	return fmt.Sprintf("it has %s, for %s", at(got), at(want))
 }
 
 func expected(q history.Question, raw []history.Line) []history.Line {
