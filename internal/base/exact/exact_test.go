@@ -135,3 +135,21 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestPairEqualsBigInt(t *testing.T) {
+	for seed := range uint64(2000) {
+		r := rand.New(rand.NewPCG(seed, 7))
+		low, span := []uint64{0, r.Uint64N(2047), 2040}[r.IntN(3)], uint64(1)<<r.IntN(12)
+		var pair Pair
+		want := new(big.Int)
+		for range r.IntN(100) {
+			v := math.Float64frombits(r.Uint64N(2)<<63 | min(low+r.Uint64N(span), 2046)<<52 | (r.Uint64()|-r.Uint64N(2))>>12)
+			pair.Add(v)
+			want.Add(want, units(v, 1))
+		}
+		var got Total
+		if pair.AddTo(&got); got.units().Cmp(want) != 0 {
+			t.Fatalf("seed %d: the sum is wrong", seed)
+		}
+	}
+}

@@ -173,7 +173,7 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []batchFile, p *wire.Patch) er
 	err := t.load(&t.Part, b, files, &parts[0])
 	t.folder.Begin(b.Lone)
 	t.folder.LimitLines(b.Hold)
-	if err == nil && t.plan.Stored() {
+	if err == nil && !t.beginTally() && t.plan.Stored() {
 		t.EachWindow(&t.spec, t.folder.Window)
 	} else if err == nil {
 		err = t.scan(b, files, parts[1:])
@@ -186,6 +186,24 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []batchFile, p *wire.Patch) er
 		t.out.Ends = append(t.out.Ends, wire.StretchEndsOf(p.Group, p.ID, ends))
 	}
 	return t.pause()
+}
+
+// tallied returns the times of the first and last point of Part, if the plan Tallies it.
+func (t *foldTask) tallied() (first, last int64, ok bool) {
+	n := t.Part.Len()
+	if n == 0 || t.plan.Apart || t.plan.Single() { // which spares looking at the points
+		return 0, 0, false
+	}
+	first, last = t.Part.At(0).T, t.Part.At(n-1).T
+	return first, last, t.Part.Err() == nil && t.plan.Tallies(first, last, int64(n))
+}
+
+func (t *foldTask) beginTally() bool {
+	first, last, ok := t.tallied()
+	if ok {
+		t.folder.Tally(first, last)
+	}
+	return ok
 }
 
 func (t *foldTask) load(into *sample.Part, b *wire.Batch, files []batchFile, p *wire.PatchPart) error {

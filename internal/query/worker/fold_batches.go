@@ -124,8 +124,9 @@ func (b *batcher) full(batch *openBatch) bool {
 // closeGroup returns the size of what has been added since the last call.
 func (b *batcher) closeGroup() (all fold.Size) {
 	for _, batch := range b.touched {
-		all.Add(b.plan.Sheet(batch.size))
-		batch.size = fold.Size{}
+		sheet := b.plan.Sheet(batch.size)
+		all.Add(sheet)
+		batch.size, batch.Work = fold.Size{}, batch.Work+b.plan.SheetWork(sheet)
 	}
 	b.touched = b.touched[:0]
 	return all

@@ -80,7 +80,7 @@ func (t *foldTask) rehearse(r *rehearser, b *wire.Batch, files []batchFile) erro
 		if err := t.load(&t.Part, b, files, &parts[k]); err != nil {
 			return err
 		}
-		if t.plan.Stored() {
+		if _, _, tallied := t.tallied(); t.plan.Stored() && !tallied {
 			t.EachWindow(&t.spec, func(*chart.Window, *exact.Total, bool) {})
 		} else {
 			t.Part.ReadAll()

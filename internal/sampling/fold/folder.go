@@ -29,6 +29,9 @@ type Folder struct {
 	isCut bool   // since its last point
 	cutAt int64
 
+	tally    tally
+	tallying bool // the stretch's points go there
+
 	// The group's earlier stretches: one sheet of those that have been merged, and the others' sheets with their ends.
 	merged []byte
 	sheets []byte
@@ -50,14 +53,39 @@ type Ends struct{ First, Last chart.Point }
 // Reset forgets any group, and takes a plan.
 func (f *Folder) Reset(p *Plan) {
 	f.plan, f.merged, f.sheets, f.bounds = p, nil, f.sheets[:0], f.bounds[:0]
+	f.tally.lasts = f.tally.lasts[:0]
 }
 
 // Begin starts a stretch of a series, and drops one that was not ended. lone says that the group has no other points from its
 // first to its last.
 func (f *Folder) Begin(lone bool) {
-	f.hold, f.isCut = 0, false
+	f.hold, f.isCut, f.tallying = 0, false, false
 	f.out, f.cells, f.lone, f.parts = sheetWriter{data: f.out.data[:0]}, 0, lone, f.parts[:0]
 	f.cell.reset(0)
+}
+
+// Tally says that the stretch lies in [first, last], and that the plan Tallies it. It must then come by Points, and cannot be dropped.
+func (f *Folder) Tally(first, last int64) {
+	t := &f.tally
+	if f.tallying = true; t.covers(first, last) {
+		return
+	}
+	if n := int64(len(t.lasts)); n > 0 {
+		from, to := min(first, t.first), max(last, t.lasts[n-1])
+		most := min(2*f.plan.Touched(first, last, tallyWindows), tallyWindows)
+		if f.plan.Touched(from, to, most+1) <= most { // the next series may reach as far as either
+			first, last = from, to
+		}
+	}
+	f.closeTally()
+	t.cover(f.plan, first, last)
+}
+
+func (f *Folder) closeTally() {
+	if len(f.tally.lasts) > 0 {
+		f.sheets = f.tally.appendSheet(f.sheets, f.plan, &f.sum)
+		f.bounds = append(f.bounds, len(f.sheets))
+	}
 }
 
 // LimitLines says how far apart two points of the stretch may lie for a line to join them. Zero is no limit.
@@ -109,6 +137,10 @@ func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
 			}
 		}
 		t, v = f.t, f.v
+	}
+	if f.tallying {
+		f.tally.add(f.plan, t, v)
+		return
 	}
 	if !f.plan.CutsLines() {
 		f.add(t, v)
@@ -243,7 +275,9 @@ func (f *Folder) End() []Ends {
 	} else {
 		f.sheets = append(f.sheets, f.out.data...)
 	}
-	f.bounds = append(f.bounds, len(f.sheets))
+	if !f.tallying {
+		f.bounds = append(f.bounds, len(f.sheets))
+	}
 	// Merging once the others are half the merged sheet keeps the time linear, and the memory near that of the result.
 	if len(f.merged)+len(f.bounds) > 1 && len(f.sheets) > len(f.merged)/2+32<<10 {
 		f.merge()
@@ -270,6 +304,7 @@ func (f *Folder) merge() {
 
 // Sheet returns that of the stretches since the last call.
 func (f *Folder) Sheet() []byte {
+	f.closeTally()
 	if len(f.bounds) > 1 || len(f.merged) > 0 && len(f.sheets) > 0 {
 		f.merge()
 	}
@@ -292,7 +327,7 @@ func (f *Folder) Bytes() int64 {
 
 // ScratchBytes returns about how much memory the Folder keeps.
 func (f *Folder) ScratchBytes() int {
-	return cap(f.merged) + cap(f.sheets) + cap(f.cell.values.own) + cap(f.out.data) + EndsBytes*cap(f.parts) + valueBytes*(cap(f.cell.items)+cap(f.merger.cell.items))
+	return f.tally.bytes() + cap(f.merged) + cap(f.sheets) + cap(f.cell.values.own) + cap(f.out.data) + EndsBytes*cap(f.parts) + valueBytes*(cap(f.cell.items)+cap(f.merger.cell.items))
 }
 
 // Align appends to dst the values that a series has at some times, or NaN.

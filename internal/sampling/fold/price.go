@@ -56,6 +56,9 @@ func (p *Plan) Stretch(first, last, points int64) (_ Size, work int64) {
 	windows := max(1, p.Touched(first, last, points))
 	size := Size{First: first, Last: last, Points: points, Stretches: 1, Inner: points / windows * max(0, windows-2)}
 	work = 40 + 6*windows
+	if p.Tallies(first, last, points) { // the windows cost only in the sheet: see SheetWork
+		return size, 40 + points*(16+p.Where.Nanos()+3*int64(len(p.Operands)))/WorkNanos
+	}
 	if p.Bridges() { // a series with fewer points than windows comes in parts
 		size.Stretches += max(0, p.Touched(first, last, 2*points)-points)
 	}
@@ -73,6 +76,14 @@ func (p *Plan) Stretch(first, last, points int64) (_ Size, work int64) {
 		nanos += 100
 	}
 	return size, work + points*nanos/WorkNanos
+}
+
+// SheetWork returns the work of writing a sheet, where Stretch may have left that out.
+func (p *Plan) SheetWork(s Size) int64 {
+	if p.Tallies(s.First, s.Last, s.Points/max(1, s.Stretches)) {
+		return 2 * s.Cells
+	}
+	return 0
 }
 
 // Lone adjusts the size of one stretch, for a Folder that is told so.

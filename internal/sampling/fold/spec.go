@@ -227,8 +227,11 @@ func (p *Plan) need(r Reducer) (ok bool) {
 }
 
 // Stored reports whether stored summaries have all that is needed, so that few raw points must be read.
-func (p *Plan) Stored() bool {
-	return len(p.Where) == 0 && !p.squares && p.area == "" && !p.histogram && !p.ranked && p.kept.Op == "" && !p.Carries()
+func (p *Plan) Stored() bool { return len(p.Where) == 0 && p.summable() }
+
+// summable reports whether a cell has no more than a stored summary does.
+func (p *Plan) summable() bool {
+	return !p.squares && p.area == "" && !p.histogram && !p.ranked && p.kept.Op == "" && !p.Carries()
 }
 
 // Carries reports whether a stretch depends on the points before it, as values hold from there. Tests of text go the same way.
