@@ -123,6 +123,15 @@ func (b *board) whole() history.Question {
 	return q
 }
 
+// partialExport asks for the points of some series in a range, which is often too short to have any.
+func (b *board) partialExport() history.Question {
+	q := b.question()
+	if q.Start > math.MinInt64 {
+		q.End = q.Start + 1 + rand.Int64N(q.End-q.Start)>>rand.IntN(12)
+	}
+	return history.Question{Kind: history.Export, Board: b.id, Objects: q.Objects, Start: q.Start, End: q.End}
+}
+
 // question asks for a chart with far fewer points than the series have.
 func (b *board) question() history.Question {
 	b.mu.Lock()

@@ -64,6 +64,9 @@ func (l *Load) look(ctx context.Context, b *board) {
 	if !l.client.Earlier.Load() {
 		again(b.besideChart())
 	}
+	if rand.IntN(8) == 0 {
+		again(b.partialExport())
+	}
 	first.Lines = nil
 	l.tasks.Go(func() {
 		if sleep(ctx, time.Duration(first.Call-l.client.Record.Now())+rand.N(tokenUse)) {

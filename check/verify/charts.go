@@ -68,7 +68,8 @@ func expected(q history.Question, raw []history.Line) []history.Line {
 				line.Before, line.After = reference.Neighbours(raw[i].T, raw[i].V, q.Start, q.End)
 			}
 		}
-		if !q.Asks(s) || line.Raw == 0 && line.Before == nil && q.Objects == 0 {
+		comesEmpty := q.Objects != 0 && q.Kind != history.Export // an export is only points
+		if !q.Asks(s) || line.Raw == 0 && line.Before == nil && !comesEmpty {
 			continue
 		}
 		if q.Kind == history.Lookup {

@@ -43,7 +43,7 @@ func (b *board) followOld(written *history.Op, p history.Point, ruleFrom, overdu
 			continue
 		}
 		lines := expected(history.Question{Kind: history.Export, Objects: 1 << p.S, Start: p.T, End: p.T + 1}, whole.Lines)
-		switch present := lines[0].Raw == 1; {
+		switch present := len(lines) == 1; {
 		case !present && op.Return < ruleFrom:
 			b.fail(Lost, "%s lacks %+v before any retention rule", describe(op), p)
 		case !present:

@@ -87,6 +87,12 @@ func (s *script) chart(of *history.Op, picks ...history.Point) {
 	op.Lines[0].Raw = 4
 }
 
+// export adds an empty export of series 0 from a time on, at the snapshot of a read.
+func (s *script) export(of *history.Op, start int64) {
+	op := s.again(20, 21, of)
+	op.Question, op.Lines = history.Question{Kind: history.Export, Objects: 1, Start: start, End: math.MaxInt64}, nil
+}
+
 func (s *script) fault(from, to int64, nodes ...int) *history.Fault {
 	f := &history.Fault{Nodes: nodes, From: seconds(from), To: seconds(to), SteadyFrom: seconds(from), SteadyTo: seconds(to)}
 	s.Faults = append(s.Faults, f)
@@ -247,6 +253,16 @@ func TestHistories(t *testing.T) {
 			s.write(1, 2, tied...)
 			s.chart(s.read(3, 4, tied...), tied[0], tied[1], tied[3])
 			s.final(tied...)
+		}},
+		{"an export of a named series that is empty in its range", none, func(s *script) {
+			s.write(1, 2, a)
+			s.export(s.read(3, 4, a), a.T+1)
+			s.final(a)
+		}},
+		{"an export of a named series lacks its point", Inexact, func(s *script) {
+			s.write(1, 2, a)
+			s.export(s.read(3, 4, a), a.T)
+			s.final(a)
 		}},
 		{"a tie goes to the later point", Inexact, func(s *script) {
 			s.write(1, 2, tied...)

@@ -56,7 +56,16 @@ At `5d8cfa1e`, 115 of 122 scripts on losses, deletes, recovery, answers, limits 
 
 ## Exports that disagreed
 
-**Open, and not traced.** `scripts/race.sh` failed once at `a44caa9d`, with no race, and eight times "a chart differs from the reference". It had passed twice on the same product code.
+`scripts/race.sh` failed once at `a44caa9d`, with no race, and eight times "a chart differs from the reference". It had passed twice on the same product code.
 
 The six that it printed are exports of single series of one board, through node 1. Each "does not follow from the points in" one export of that board through the same node. That export began a second after the `pause` fault did, and took 11.8 s. The six began 4.6 s after it.
-We do not know which side was wrong, or whether the check was. The script removed the record. It now keeps that after a failure.
+The script removed the record. It now keeps that after a failure.
+
+**The check was wrong.** Only its probes export single series: after an `unavailable`, they ask for a range that the error did not list, which is mostly a gap between two pieces, or all time before the first.
+The check expected an empty line for a named series, as a chart has. An export is only points, so it has none. That shows only if a probe's fresh snapshot is also read whole, as when a pause has stopped the cut.
+
+We had suspected coded rows, heads at old snapshots and resumed exports. Two runs with more exports and harder faults showed nothing, as with two nodes down an error lists everything.
+A third gave the exports timeouts of 5 to 65 ms, and read each probe's snapshot whole. It failed 46 times with the same message and the same shapes of range, and each time the only difference was that empty line.
+The first record is gone, so this is an inference for it, but all six of its ranges were at most three ticks long, or ended at the board's first points.
+
+The load now also exports parts of a board at every eighth snapshot, so such exports are compared in each run.
