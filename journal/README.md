@@ -40,6 +40,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [sharing-work](sharing-work.md) | No result cache |
 | [refreshes](refreshes.md) | The client names a few of its picks, and gets only what changed |
 | [aggregates](aggregates.md) | Exact aggregates and last values from the same pyramid |
+| [tallies](tallies.md) | A fleet's sparse points are added into their windows in place |
 | [folds](folds.md) | One mergeable summary for fleet totals, ranks, integrals and conditions |
 | [totals-by-labels](totals-by-labels.md) | Merged totals go by the labels that name devices, and lines are cut by a rule |
 | [kept-lines](kept-lines.md) | Keep the grid's lines, and borrow young runs |

@@ -34,9 +34,10 @@ func (q *query) drawWork() time.Duration {
 	return max(last.used, least)
 }
 
-// allDrawn reports whether the replicas have left nothing to do.
+// allDrawn reports whether the replicas have drawn lines, and left nothing to do.
 func allDrawn(groups []*groupPlan) bool {
-	return len(groups) > 0 && !slices.ContainsFunc(groups, func(g *groupPlan) bool { return len(g.drawn) < len(g.Series) })
+	return slices.ContainsFunc(groups, func(g *groupPlan) bool { return len(g.drawn) > 0 }) &&
+		!slices.ContainsFunc(groups, func(g *groupPlan) bool { return len(g.drawn) < len(g.Series) })
 }
 
 func (p *plan) isDrawn() bool { return len(p.Drawn.Line) > 0 }

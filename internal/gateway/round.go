@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -46,11 +47,23 @@ func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) 
 		return cmp.Or[error](q.awaitPoints(ctx, q.groupsOn(calls.apart)), errWaited)
 	}
 	q.storeLost = q.far && isTimeout(err)
-	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && !q.far && (late.Queued > q.timeout()/4 || q.permit.Crowded()) &&
+	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && !q.far &&
 		late.LastFailure == nil && len(q.gw.peers.Silent(late.Needed)) == 0 && !q.permit.Hindered() && !q.gw.wasAway() {
-		return cluster.Errorf(cluster.Overloaded, "the nodes that have the data were too busy to finish within the timeout; try again shortly")
+		return cmp.Or(q.onlySlow(late), err)
 	}
 	return err
+}
+
+// onlySlow explains a timeout in which every node answered, if other queries' work or this one's does.
+func (q *query) onlySlow(late *scatter.TimeoutError) error {
+	switch {
+	case q.cost.Cores > q.timeout() && slices.Contains([]class{foldClass, aggregateClass, statesClass}, q.class): // which can be asked for in pages
+		return cluster.Errorf(cluster.OverBudget, "the request needs about %v of a core, and did not finish within its timeout of %v; "+
+			"give it a longer timeout, or ask for a shorter range or fewer series", q.cost.Cores.Round(time.Millisecond), q.timeout())
+	case late.Queued > q.timeout()/4 || q.permit.Crowded():
+		return cluster.Errorf(cluster.Overloaded, "the nodes that have the data were too busy to finish within the timeout; try again shortly")
+	}
+	return nil
 }
 
 func isTimeout(err error) bool {
