@@ -33,6 +33,8 @@ With one of 100 series overtaken, a chart moved 32 to 92% more than without the 
 - **A call fetches** if that costs less than its share of the unfinished work, in bytes and cores, or if that work would not fit again.
 - **A seal is asked for only after two denials.** Before, a chart reckoned 10 bytes for each point of the runs to be copied, and waited if its bill left less. One whose copy fitted waited 1.7 s for a seal that hung.
 
+`TestChartsThatPlanAgainBesideOtherChangesEqualReference` has deletes, splits and offloading happen between a chart's two plans. On 30 seeds of each, 874 new plans gave no wrong answer and no failure.
+
 ## What it costs
 
 A chart with late points in more runs than it can copy now spends its budget on copies before it asks for the seal. The replica keeps those copies for the next chart.

@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	waits            *prometheus.HistogramVec
-	failures, hedges *prometheus.CounterVec
-	requests, moved  prometheus.Counter
+	waits                    *prometheus.HistogramVec
+	failures, hedges         *prometheus.CounterVec
+	requests, replans, moved prometheus.Counter
 
 	fromLevels, fromBoth, fromSlices, drawn prometheus.Counter
 }
@@ -39,6 +39,7 @@ func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
 		failures: with.NewCounterVec(counter("failures", "Queries that were refused, failed or were abandoned, by code."), []string{"code"}),
 		hedges:   with.NewCounterVec(counter("hedges", "Requests whose work was sent to other copies, by cause."), []string{"cause"}),
 		requests: with.NewCounter(counter("node_requests", "Requests to nodes, for the queries that were answered.")),
+		replans:  with.NewCounter(counter("replans", "Times that the queries that were answered had to plan again, as after a seal or a move.")),
 		moved:    with.NewCounter(counter("moved_bytes", "Bytes moved between nodes, for the queries that were answered.")),
 	}
 	sources := with.NewCounterVec(counter("series", "Series of grid charts and of aggregates, by what answered for their sealed history."), []string{"source"})
@@ -56,6 +57,7 @@ func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
 func (m *metrics) answered(q *query) {
 	m.waits.WithLabelValues(string(q.class)).Observe((q.gw.rt.Now() - q.began).Seconds())
 	m.requests.Add(float64(q.nodes.Calls))
+	m.replans.Add(float64(q.restarts))
 	m.moved.Add(float64(q.traffic.total()))
 }
 
