@@ -173,6 +173,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | Entry | Decision |
 |---|---|
 | [debt](debt.md) | Refuse queries by the debt of work, not by the wait |
+| [refusing-few](refusing-few.md) | Refuse a query only for the work that is before it |
 | [deadlines](deadlines.md) | Turns by deadline, and what a burst waits for |
 | [one-rule](one-rule.md) | Refuse by a deadline, keep the queue short, and spare modest clients |
 | [usual-rate](usual-rate.md) | A gateway's usual writes pass its limit, since a slow cluster is not always an overloaded one |

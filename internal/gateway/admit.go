@@ -38,10 +38,18 @@ func (gw *Gateway) wasAway() bool {
 	return gw.peers.Woken() || gw.cfg.Starting != nil && gw.cfg.Starting()
 }
 
+func (gw *Gateway) countNodes() int {
+	if topo := gw.cfg.Control.Topology(); topo != nil {
+		return len(topo.Nodes)
+	}
+	return 1
+}
+
 // newLimiter returns one whose queries may hold so much memory.
 func (gw *Gateway) newLimiter(bytes int64) *limiter.Limiter {
 	l := limiter.New(gw.rt, time.Duration(gw.cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: bytes, Spare: gw.cfg.Spare})
 	l.Queue, l.Patience, l.Woken = gw.queue, gw.patience, gw.wasAway
+	l.Gateways = gw.countNodes
 	l.Starved = func() time.Duration { return (usualRounds + 1) * gw.peers.OwnDelay() } // one for the cut
 	return l
 }

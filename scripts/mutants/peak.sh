@@ -16,3 +16,7 @@ mutant age-counts-nothing admission/gate/usage.go 'max(f.born(), now-wholeUse/2)
 mutant age-counts-for-ever admission/gate/usage.go 'max(f.born(), now-wholeUse/2)' 'f.born()' ./internal/admission -run NoOldFlood
 mutant undecided-waits-for-pulses replication/control/majority.go 'host.WaitDecided(' 'host.WaitApplied(' ./internal/sim/overload -run EntryUndecided
 mutant submit-may-wait storage/paged/async_linux.go 'readFlags: unix.RWF_NOWAIT, ' '' ./internal/storage/paged -run HoldsNoThread
+mutant few-are-a-flood admission/limiter/debt.go 'p.ahead(now) > bearable' 'true' ./internal/admission -run NothingIsRefused
+mutant crowd-is-spared admission/limiter/debt.go 'crowd = 64' 'crowd = 64000' ./internal/gateway -run FloodFromDisk
+mutant haste-marks-overload admission/limiter/debt.go ' && p.req.Timeout < 2*c.refused' '' ./internal/admission -run ImpatientClient
+mutant leaver-marks-overload admission/limiter/limiter.go ' || !p.expired(now)' '' ./internal/admission -run ImpatientClient

@@ -1,6 +1,7 @@
 package limiter
 
 import (
+	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
@@ -14,7 +15,7 @@ import (
 // than the cluster can do makes it large. What comes in an outage is no debt, as the cluster could have done that.
 type account struct {
 	debt, owedAt time.Duration
-	refusing     bool
+	refused      time.Duration // the longest timeout of the requests that were, since the debt was last repaid
 	paid         meter
 }
 
@@ -31,19 +32,25 @@ func (a *account) pay(work, now time.Duration) {
 
 func (a *account) settle(now time.Duration) {
 	if a.debt <= 0 || now-a.owedAt > tuning.Calm {
-		a.debt, a.refusing = 0, false
+		a.debt, a.refused = 0, 0
 	}
 }
 
 // refuse writes off all but so much of the debt, so that an overload ends soon after its flood.
-func (a *account) refuse(kept, now time.Duration) {
-	a.debt, a.refusing = min(a.debt, kept), true
+func (a *account) refuse(kept, timeout time.Duration) {
+	a.debt, a.refused = min(a.debt, kept), max(a.refused, timeout, 1)
 }
 
 // overloaded holds from a refusal until the debt is repaid.
 func (a *account) overloaded(now time.Duration) bool {
 	a.settle(now)
-	return a.refusing
+	return a.refused > 0
+}
+
+// inOverload reports whether requests like this one are being refused. That others had far less time says nothing of it.
+func (p *Permit) inOverload(now time.Duration) bool {
+	c := p.class()
+	return c.overloaded(now) && p.req.Timeout < 2*c.refused
 }
 
 // unit returns the work that a request owes and repays, which is the same for all of its class. Its own cost may be
@@ -58,10 +65,18 @@ func (p *Permit) strained(now time.Duration) bool {
 		float64(c.running.Len()-few) > p.l.answers.perSecond(now) // requests whose cost is underrated find room, and make no debt
 }
 
-// isExcess reports whether the debt of a request's class would take over a third of its timeout to repay.
+// isExcess reports whether the work before a request would take over a third of its timeout. Both its class's debt and
+// the present queues must say so: a debt is judged by a rate, which a few requests do not show, and queues may be a moment's.
 func (p *Permit) isExcess(now time.Duration) bool {
-	c := p.class()
-	return c.overloaded(now) || p.isFutile(now) || !c.isOpening(p) && p.behind() > p.repayable(p.req.Timeout/tuning.DebtShare, now)
+	bearable := p.req.Timeout / tuning.DebtShare
+	return p.inOverload(now) || p.isFutile(now) ||
+		!p.class().isOpening(p) && p.behind() > p.repayable(bearable, now) && (p.mayBeCrowd() || p.ahead(now) > bearable)
+}
+
+// mayBeCrowd reports whether the waiters of a request's class would swamp the nodes if each gateway let in as many.
+func (p *Permit) mayBeCrowd() bool {
+	const crowd = 64
+	return p.l.Gateways != nil && p.class().waiters*p.l.Gateways() > crowd
 }
 
 // behind returns the debt by which a request is judged. That is at least the work that waits, since requests which never
@@ -76,4 +91,16 @@ func (p *Permit) behind() time.Duration {
 		}
 	}
 	return max(c.debt, waiting)
+}
+
+// ahead returns how long the queues before a request are, at the gateway or at the nodes. If none of its class has
+// finished for long, and no queue explains that, they may never move.
+func (p *Permit) ahead(now time.Duration) time.Duration {
+	c := p.class()
+	still := now - c.endedAt
+	if still > p.req.Timeout/2 && c.queue == 0 {
+		return math.MaxInt64
+	}
+	each := max(min(c.took[0], c.took[1]), min(still, now-p.req.Began))
+	return max(c.queue, each*time.Duration(c.waiters)/time.Duration(max(c.running.Len(), few)))
 }

@@ -41,8 +41,8 @@ type Request struct {
 // Limiter lets requests into the cluster, by one rule.
 //
 // A request starts when its class has less work in flight than its limit, its memory is free, and the queues that it
-// would join are short. Otherwise it waits, and it is refused only if its class is asked for more work than gets done: see
-// account. That is judged once, after a sixth of its timeout. From the first refusal until the debt is repaid the class
+// would join are short. Otherwise it waits, and it is refused only if the work before it would take over a third of its timeout: see
+// Permit.isExcess. That is judged once, after a sixth of its timeout. From the first refusal until the debt is repaid the class
 // is overloaded: its queues are kept short, and the rest are refused as they come. Modest clients, whose address or name has
 // lately asked for far less than another, go first, may pass the limit, and always get the whole wait.
 //
@@ -51,6 +51,8 @@ type Limiter struct {
 	// Queue, if set, returns how long a request of some class would wait behind others of its size if it started now. The
 	// smallest class is never held back by it.
 	Queue func(admission.Class) time.Duration
+	// Gateways, if set, returns how many Limiters let requests into the same cluster. It must not wait.
+	Gateways func() int
 	// Patience, if set, returns how long a step of a request may now take. One that takes StuckAfter longer hangs. It must not wait.
 	Patience func(admission.Cost) time.Duration
 	// Woken, if set, reports whether this node has just been paused or started, which is an outage for its clients. It must not wait.
@@ -83,7 +85,7 @@ func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
 	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageEnds: longAgo, refusedAt: longAgo}
 	l.addresses, l.heldAt = admission.Addresses[time.Duration]{}, map[string]int64{}
 	for c := range l.classes {
-		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo, grewAt: longAgo}
+		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo, grewAt: longAgo, endedAt: longAgo}
 	}
 	return l
 }
@@ -118,7 +120,7 @@ func (l *Limiter) Pending(r Request) *Permit { return &Permit{l: l, req: r} }
 func (p *Permit) deadline(now time.Duration) time.Duration {
 	c, longest := p.class(), p.req.Timeout/tuning.WaitShare
 	switch {
-	case p.modesty != 0 || !c.overloaded(now):
+	case p.modesty != 0 || !p.inOverload(now):
 		return p.req.Began + longest
 	case c.full(now):
 		return now
@@ -147,10 +149,10 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 		if refused := judged && p.isExcess(now); refused || ctx.Err() != nil || p.expired(now) {
 			c.dequeue(p)
 			l.tidy(p)
-			if !refused && (now < deadline || p.hindered) {
+			if !refused && (now < deadline || p.hindered || !p.expired(now)) { // a client that leaves proves no excess
 				return ErrStalled
 			}
-			c.refuse(few*p.unit()+p.repayable(time.Second, now), now)
+			c.refuse(few*p.unit()+p.repayable(time.Second, now), p.req.Timeout)
 			l.refusedAt = now
 			return ErrOverloaded
 		}

@@ -184,6 +184,7 @@ func (p *Permit) settle(finished bool) {
 		c.adapt(p.req.Cost.Weight(), queued, p.target(), now)
 	}
 	if finished {
+		c.took, c.endedAt = [2]time.Duration{now - p.since, c.took[0]}, now
 		p.l.answers.add(1, now)
 		p.l.answeredWork.add(float64(p.req.Cost.Work()), now)
 	}

@@ -29,6 +29,9 @@ type class struct {
 	lateAt         time.Duration // when one was last over its target
 	queue, askedAt time.Duration // see Limiter.Queue
 
+	took    [2]time.Duration // the last requests that have finished
+	endedAt time.Duration    // the later of those
+
 	account
 }
 
