@@ -47,7 +47,7 @@ func appendNumbers[T any](dst []byte, numbers []T, quickly func([]byte, []T) (in
 	dst = slices.Grow(dst, len(numbers)*vector.TextBytes)
 	for len(numbers) > 0 {
 		done, bytes := quickly(dst[len(dst):cap(dst)], numbers)
-		next := min(len(numbers), done+vector.Lanes)
+		next := min(len(numbers), done+vector.TextLanes)
 		dst, numbers = singly(dst[:len(dst)+bytes], numbers[done:next]), numbers[next:]
 	}
 	return dst

@@ -2,91 +2,66 @@
 
 package vector
 
-import (
-	"math"
-	"strings"
-
-	"golang.org/x/sys/cpu"
-)
-
-var hasTextInstructions = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512CD
+import "math"
 
 // timeBytes is the length of a time's text, with its comma.
 const timeBytes = 20
 
-// The least and the greatest number of digits before the point. Below zero, so many zeros follow the point.
-const leastPoint, greatestPoint = -6, 15
+// splat is a constant in each lane of a vector.
+type splat [TextLanes]uint64
 
-// textTables is what the assembly looks up. It divides each number into a head of up to three digits, and a middle and a tail of
-// eight each. Each of those becomes text in the number's lane of a vector of its own.
+func quads(x uint64) splat    { return splat{x, x, x, x} }
+func words(x uint64) splat    { return quads(x * 0x0001000100010001) }
+func doubles(x float64) splat { return quads(math.Float64bits(x)) }
+
+// textTables is what the assembly looks up.
 type textTables struct {
-	// For each byte of eight times: its place among the middles and tails, or with the top bit set among the heads.
-	timePlaces [3 * 64]byte
-	// For each pair of values: which middles and tails, and then which heads, make up their records.
-	recordLanes [Lanes / 2][Lanes]int64
-	lowPowers   [Lanes]float64 // 10^i
-	highPowers  [Lanes]float64 // 10^(8i)
-	// For each place of the point, and sign: the bytes of a value's record that make up its text.
-	valuePlaces [greatestPoint - leastPoint + 1][2][TextBytes]byte
+	// Reciprocals are rounded up: 2^40 / 10^4, 2^19 / 100 and 2^16 / 10.
+	over1e4, int1e4, over100, int100, over10, int2559, zeros splat
+
+	int1e8, int1e16, over5to8 splat
+
+	magnitude, exponent, halfULP, least, limit splat
+	log10Of2, logBias                          splat // 2^22 times that; 1,075 times as much, and enough to round up
+	one, half, ten, tenth, e8, overE8, shifter splat
+	lowPowers                                  [8]uint32 // the upper halves of 10^i, whose lower ones are zero
+	highPowers                                 [4]float64
+	evenBelow8, upperHalf                      splat // make the places of the halves of highPowers
+
+	middlePlaces, tailPlaces, int1, int15, int32 splat
 }
 
-// A value's record is its head, its middle and its tail. The head has room for the other signs.
-const record = "000F-.  MMMMMMMMTTTTTTTT"
-
-var text = func() (t textTables) {
-	for i := range Lanes * timeBytes {
-		lane, place := byte(i/timeBytes*8), byte(i%timeBytes)
-		switch {
-		case place < 3:
-			t.timePlaces[i] = 0x80 | (lane + 1 + place)
-		case place < 11:
-			t.timePlaces[i] = lane + place - 3
-		case place < 19:
-			t.timePlaces[i] = 64 + lane + place - 11
-		default:
-			t.timePlaces[i] = 0x80 | (lane + 4) // the comma
-		}
+var text = func() textTables {
+	places := func(first uint64) splat { return quads((1+8*first)<<23 | (1+8*(first+4))<<55) }
+	t := textTables{
+		over1e4: quads(109951163), int1e4: quads(1e4), over100: words(5243), int100: words(100), over10: words(6554), int2559: words(2559),
+		zeros: words(0x3030), int1e8: quads(1e8), int1e16: quads(1e16), over5to8: doubles(1.0 / 390625),
+		magnitude: quads(1<<63 - 1), exponent: quads(0x7ff << 52), halfULP: quads(53 << 52), least: doubles(0x1p-20), limit: doubles(1e15),
+		log10Of2: quads(1262611), logBias: quads(1361501128),
+		one: doubles(1), half: doubles(0.5), ten: doubles(10), tenth: doubles(0.1), e8: doubles(1e8), overE8: doubles(1e-8), shifter: doubles(0x1p52),
+		highPowers: [4]float64{1, 1e8, 1e16}, evenBelow8: quads(6<<32 | 6), upperHalf: quads(1 << 32),
+		middlePlaces: places(0), tailPlaces: places(8), int1: quads(1), int15: quads(15), int32: quads(32),
 	}
-	for i := range Lanes {
-		copy(t.recordLanes[i/2][i%2*4:], []int64{int64(i), int64(i), int64(Lanes + i)})
-		t.lowPowers[i], t.highPowers[i] = math.Pow10(i), math.Pow10(8*i)
-	}
-	for point := leastPoint; point <= greatestPoint; point++ {
-		places := valuePlaces(point)
-		copy(t.valuePlaces[point-leastPoint][0][:], places[1:])
-		copy(t.valuePlaces[point-leastPoint][1][:], places)
+	for i := range t.lowPowers {
+		t.lowPowers[i] = uint32(math.Float64bits(math.Pow10(i)) >> 32)
 	}
 	return t
 }()
 
-// valuePlaces lays out a negative value's 17 digits.
-func valuePlaces(point int) []byte {
-	at := func(c byte) byte { return byte(strings.IndexByte(record, c)) }
-	digits := []byte{at('F')}
-	for i := range byte(16) {
-		digits = append(digits, at('M')+i)
-	}
-	if point > 0 {
-		return append(append(append([]byte{at('-')}, digits[:point]...), at('.')), digits[point:]...)
-	}
-	places := []byte{at('-'), at('0'), at('.')}
-	for range -point {
-		places = append(places, at('0'))
-	}
-	return append(places, digits...)
-}
-
 func timesTextAsm(dst []byte, times []int64) (numbers, bytes int) {
-	numbers = timesText512(&dst[0], &times[0], len(times), &text)
+	head := uint32(times[0] / 1e16)
+	numbers = timesText(&dst[0], &times[0], len(times), int64(head)*1e16, 0x303030+(head/100|head/10%10<<8|head%10<<16), &text)
 	return numbers, numbers * timeBytes
 }
 
 func valuesTextAsm(dst []byte, values []float64) (numbers, bytes int) {
-	return valuesText512(&dst[0], &values[0], len(values), &text)
+	return valuesText(&dst[0], &values[0], len(values), &text)
 }
 
+// timesText takes times from base, a multiple of 10^16 that begins with the text head, to before the next one.
+//
 //go:noescape
-func timesText512(dst *byte, times *int64, n int, t *textTables) (numbers int)
+func timesText(dst *byte, times *int64, n int, base int64, head uint32, t *textTables) (numbers int)
 
 //go:noescape
-func valuesText512(dst *byte, values *float64, n int, t *textTables) (numbers, bytes int)
+func valuesText(dst *byte, values *float64, n int, t *textTables) (numbers, bytes int)

@@ -2,7 +2,5 @@
 
 package vector
 
-const hasTextInstructions = false
-
 func timesTextAsm([]byte, []int64) (numbers, bytes int)    { return 0, 0 }
 func valuesTextAsm([]byte, []float64) (numbers, bytes int) { return 0, 0 }

@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-var textVectors = flag.Int("text-vectors", 20_000, "random vectors of each kind to hold to strconv")
+var textVectors = flag.Int("text-vectors", 40_000, "random vectors of each kind to hold to strconv")
 
 func skipWithoutText(tb testing.TB) {
 	tb.Helper()
@@ -32,8 +32,9 @@ func checkValuesText(t *testing.T, values []float64) {
 	}) {
 		want.Reset()
 	}
-	dst := make([]byte, len(values)*TextBytes)
-	if _, bytes := ValuesText(dst, values); string(dst[:bytes]) != want.String() {
+	room := len(values) * TextBytes
+	dst := make([]byte, room+1)
+	if _, bytes := ValuesText(dst[:room], values); string(dst[:bytes]) != want.String() || dst[room] != 0 {
 		t.Fatalf("%x:\n got %s\nwant %s", values, dst[:bytes], want.String())
 	}
 }
@@ -51,7 +52,7 @@ func TestValuesTextEqualsStrconv(t *testing.T) {
 			return math.Nextafter(float64(1+r.Int64N(1e9)>>r.IntN(30))/math.Pow10(r.IntN(7)), float64(r.IntN(2))*1e20)
 		},
 	}
-	values := make([]float64, Lanes)
+	values := make([]float64, TextLanes)
 	for _, next := range kinds {
 		for range *textVectors {
 			for i := range values {
@@ -68,8 +69,8 @@ func TestValuesTextEqualsStrconv(t *testing.T) {
 	}
 	for i, v := range edges {
 		for _, near := range []float64{v, -v, math.Nextafter(v, 0), math.Nextafter(v, math.Inf(1))} {
-			values := []float64{0, 1, 10, 0.5, 0, 100.25, -3, 7}
-			values[i%Lanes] = near
+			values := [][]float64{{0, 1, 10, 0.5}, {0, 100.25, -3, 7}}[i%2]
+			values[i/2%TextLanes] = near
 			checkValuesText(t, values)
 		}
 	}
@@ -78,25 +79,24 @@ func TestValuesTextEqualsStrconv(t *testing.T) {
 func FuzzValuesText(f *testing.F) {
 	skipWithoutText(f)
 	f.Add(0.1, 999999999999999.9)
-	f.Fuzz(func(t *testing.T, a, b float64) { checkValuesText(t, []float64{a, b, b, a, 0, a, 1, b}) })
+	f.Fuzz(func(t *testing.T, a, b float64) { checkValuesText(t, []float64{a, b, 0, a}) })
 }
 
 func TestTimesTextEqualsStrconv(t *testing.T) {
 	skipWithoutText(t)
 	r := rand.New(rand.NewPCG(3, 4))
-	times, want := []int64{1e18, math.MaxInt64}, []byte(nil)
-	for len(times) < Lanes**textVectors {
-		at, unit := 1e18+1+r.Int64N(8e18), int64(math.Pow10(r.IntN(18)))
-		times = append(times, at, at-at%unit, max(1e18, at-at%unit-1))
-	}
-	times = times[:len(times)&^(Lanes-1)]
-	for _, at := range times {
-		want = append(strconv.AppendInt(want, at, 10), ',')
-	}
-	taken := len(times)
-	times = append(times, 2e18, 2e18, 2e18, 1e18-1, 2e18, 2e18, 2e18, 2e18)
-	dst := make([]byte, len(times)*TextBytes)
-	if numbers, bytes := TimesText(dst, times); numbers != taken || !slices.Equal(dst[:bytes], want) {
-		t.Fatalf("%d of %d times: got %.80s, want %.80s", numbers, taken, dst[:bytes], want)
+	for range *textVectors {
+		base, unit := (100+r.Int64N(822))*1e16, int64(math.Pow10(r.IntN(17)))
+		at := base + r.Int64N(1e16)
+		times, want := []int64{at, at - at%unit, max(base, at-at%unit-1), base + r.Int64N(2)*(1e16-1)}, []byte(nil)
+		for _, at := range times {
+			want = append(strconv.AppendInt(want, at, 10), ',')
+		}
+		times = append(times, times...)
+		times[TextLanes+r.IntN(TextLanes)] = []int64{base - 1, base + 1e16, math.MinInt64, math.MaxInt64}[r.IntN(4)]
+		dst := make([]byte, len(times)*TextBytes)
+		if numbers, bytes := TimesText(dst, times); numbers != TextLanes || !slices.Equal(dst[:bytes], want) {
+			t.Fatalf("%d of %d: got %s", numbers, times, dst[:bytes])
+		}
 	}
 }
