@@ -21,16 +21,20 @@ type quickClock struct{ ahead *atomic.Int64 }
 // set moves the clock to a time, from which it runs on.
 func (c quickClock) set(t int64) { c.ahead.Store(t - time.Now().UnixNano()) }
 
+// clockVariable names the shared file. If the source did, each run would compile the whole program anew.
+const clockVariable = "WAYSIN_CLOCK"
+
 const quickClockSource = `package sched
 
 import (
+	"os"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
 
 var ahead = func() *atomic.Int64 {
-	fd, err := syscall.Open(%q, syscall.O_RDONLY, 0)
+	fd, err := syscall.Open(os.Getenv(%q), syscall.O_RDONLY, 0)
 	if err != nil {
 		panic(err)
 	}
@@ -57,7 +61,10 @@ func buildWithQuickClock(ctx context.Context, checkout, dir string) (program str
 	if clock, err = shareClock(clockFile); err != nil {
 		return "", clock, err
 	}
-	sources := map[string]string{"internal/base/sched/ahead.go": fmt.Sprintf(quickClockSource, clockFile)}
+	if err := os.Setenv(clockVariable, clockFile); err != nil {
+		return "", clock, err
+	}
+	sources := map[string]string{"internal/base/sched/ahead.go": fmt.Sprintf(quickClockSource, clockVariable)}
 	for _, edit := range quickEdits {
 		text, err := os.ReadFile(filepath.Join(checkout, edit.file))
 		if err != nil {
