@@ -63,6 +63,9 @@ func tallyAsm(_, _ *float64, _ int, _ float64) (_, _, _, _ float64)      { panic
 func shiftAsm(_, _ *float64, _ int, _, _ float64) (_, _, _ float64)      { panic("unreachable") }
 func missAsm(*Parabola, *float64, int, float64) float64                  { panic("unreachable") }
 
+func peel512(_, _ *Path, _ int, _ float64) int { panic("unreachable") }
+func peel256(_, _ *Path, _ int, _ float64) int { panic("unreachable") }
+
 func addAsm(_, _, _ *float64, _ int)                  { panic("unreachable") }
 func subtractAsm(_, _, _ *float64, _ int)             { panic("unreachable") }
 func multiplyAsm(_, _, _ *float64, _ int)             { panic("unreachable") }

@@ -53,9 +53,12 @@ func exactDifference(x, y, d float64) bool { return x-d == y && d+y == x }
 
 // Huller finds convex hulls, and picks a node's candidates. It holds only scratch space.
 type Huller struct {
-	offsets      []float64 // of each point above the chord from the first to the last, scaled
+	x            []float64 // each point's time since the first
+	counting     []int32   // 0, 1, 2 and so on
+	peeled       [2]vector.Path
 	above, below []int32
 	kept         []int32
+	offsets      []float64 // of each point above the chord from the first to the last, scaled
 }
 
 // candidates returns the indexes of some of the points, and a slack. For any line, no point is farther from
@@ -63,12 +66,19 @@ type Huller struct {
 // earliest farthest point is a candidate. The first, last, first lowest and first highest always are.
 // The spread is as for Node.Spread.
 func (h *Huller) candidates(t []int64, v []float64) (kept []int32, slack, spread float64) {
-	kept, doubt, spread := h.corners(t, v)
+	low, high := vector.Extremes(v)
+	if kept = h.corners(t, v, v[high]-v[low]); low == high {
+		return kept, 0, 0
+	}
+	doubt := float64((float64(v[high]*vector.Scale)-float64(v[low]*vector.Scale))*0x1p-48) + 0x1p-1000 // bounds an offset's error
+	// The farthest from the chord are corners, unless the points are so near it that rounding decides.
+	if spread = h.measure(t, v, kept) + 2*doubt; len(kept) > MaxCandidates || spread < 0x1p16*doubt {
+		spread = h.measure(t, v, h.counting[:len(t)]) + 2*doubt
+	}
 	if len(kept) <= MaxCandidates {
 		return kept, 0, spread
 	}
 	last := int32(len(t) - 1)
-	low, high := vector.Extremes(v)
 	kept = append(kept[:0], 0, last/4, last/2, last-last/4, last, int32(low), int32(high))
 	slices.Sort(kept)
 	kept = slices.Compact(kept)
@@ -78,25 +88,53 @@ func (h *Huller) candidates(t []int64, v []float64) (kept []int32, slack, spread
 // Corners returns the rising indexes of at least the corners of the convex hull of one or more points. They are
 // valid until the next call.
 func (h *Huller) Corners(t []int64, v []float64) []int32 {
-	kept, _, _ := h.corners(t, v)
-	return kept
-}
-
-func (h *Huller) corners(t []int64, v []float64) (kept []int32, doubt, spread float64) {
 	low, high := vector.Extremes(v)
-	if low == high {
-		h.kept = slices.Compact(append(h.kept[:0], 0, int32(len(t)-1)))
-		return h.kept, 0, 0
-	}
-	doubt = h.measure(t, v, v[low], v[high])
-	bottom, top := vector.Extremes(h.offsets)
-	h.above = chain(t, v, records(h.above, h.offsets, top, 1, 2*doubt), 1)
-	h.below = chain(t, v, records(h.below, h.offsets, bottom, -1, 2*doubt), -1)
-	h.kept = union(h.kept[:0], h.above, h.below)
-	return h.kept, doubt, h.offsets[top] - h.offsets[bottom] + 2*doubt
+	return h.corners(t, v, v[high]-v[low])
 }
 
-// stray returns about how far the points lie from the path through the kept ones.
+// corners is Corners for values that lie within some height.
+func (h *Huller) corners(t []int64, v []float64, height float64) []int32 {
+	last := len(t) - 1
+	if height == 0 {
+		h.kept = slices.Compact(append(h.kept[:0], 0, int32(last)))
+		return h.kept
+	}
+	for len(h.counting) <= last {
+		h.counting = append(h.counting, int32(len(h.counting)))
+	}
+	above, below := h.counting[:len(t)], h.counting[:len(t)]
+	// Peeling needs exact differences of times, and products that neither overflow nor underflow. Each side of its test is then
+	// off by under four roundings of the height times the width, which the margin covers.
+	peels := uint64(t[last]-t[0]) < 1<<53 && height > 0x1p-900 && height < 0x1p900
+	if peels {
+		h.x = resize(h.x, len(t))
+		vector.Elapsed(h.x, t, t[0])
+		above = h.peel(v[:len(t)], height*0x1p-48)
+	}
+	h.above = chain(t, v, append(h.above[:0], above...), 1)
+	if peels {
+		below = h.peel(v[:len(t)], height*-0x1p-48)
+	}
+	h.below = chain(t, v, append(h.below[:0], below...), -1)
+	h.kept = union(h.kept[:0], h.above, h.below)
+	return h.kept
+}
+
+// peel returns the points that may be corners on the margin's side. A round drops about half of noisy points, and those of a
+// smooth curve one by one. So it leaves the rest to chain once a round gains little.
+func (h *Huller) peel(v []float64, margin float64) []int32 {
+	from := &vector.Path{X: h.x, Y: v, Index: h.counting}
+	for round := 0; len(from.X) > 2; round++ {
+		to, before := &h.peeled[round%2], len(from.X)
+		to.Peel(from, margin)
+		if from = to; 8*(before-len(to.X)) < before {
+			break
+		}
+	}
+	return from.Index[:len(from.X)]
+}
+
+// stray returns about how far the points lie from the path through the kept ones. It needs the offsets of all.
 func (h *Huller) stray(t []int64, kept []int32) float64 {
 	var most uint64
 	for k, b := range kept[1:] {
@@ -110,38 +148,16 @@ func (h *Huller) stray(t []int64, kept []int32) float64 {
 	return math.Float64frombits(most)
 }
 
-// measure sets h.offsets, and returns a bound on their errors.
-func (h *Huller) measure(t []int64, v []float64, low, high float64) (doubt float64) {
+// measure sets h.offsets to those of some of the points, and returns how far apart they lie.
+func (h *Huller) measure(t []int64, v []float64, indexes []int32) float64 {
 	first, base := t[0], float64(v[0]*vector.Scale)
 	slope := (float64(v[len(t)-1]*vector.Scale) - base) / float64(uint64(t[len(t)-1]-first))
-	offsets := slices.Grow(h.offsets[:0], len(t))[:len(t)]
-	for i, x := range v[:len(t)] {
-		offsets[i] = float64(x*vector.Scale) - base - float64(slope*float64(uint64(t[i]-first)))
+	h.offsets = resize(h.offsets, len(indexes))
+	for k, i := range indexes {
+		h.offsets[k] = float64(v[i]*vector.Scale) - base - float64(slope*float64(uint64(t[i]-first)))
 	}
-	h.offsets = offsets
-	return float64((float64(high*vector.Scale)-float64(low*vector.Scale))*0x1p-48) + 0x1p-1000
-}
-
-// records lists the points that may be on one side of the hull: those that, on the way from either end to
-// the peak, come within margin of the best offset so far. Any other has a better point on both sides.
-func records(dst []int32, offsets []float64, peak int, side, margin float64) []int32 {
-	dst = slices.Grow(dst[:0], len(offsets)+1)[:len(offsets)+1]
-	n := 0
-	climb := func(from, step int) {
-		var best int64 // the bits of positive floats order as they do, and integers need no branch
-		for i := from; i != peak; i += step {
-			offset := offsets[i] * side
-			dst[n] = int32(i)
-			n += 1 - earlier(int64(math.Float64bits(offset+margin)), best)
-			best = max(best, int64(math.Float64bits(offset)))
-		}
-	}
-	climb(0, 1)
-	dst[n], n = int32(peak), n+1
-	turned := n
-	climb(len(offsets)-1, -1)
-	slices.Reverse(dst[turned:n])
-	return dst[:n]
+	bottom, top := vector.Extremes(h.offsets)
+	return h.offsets[top] - h.offsets[bottom]
 }
 
 // chain is Andrew's monotone chain. It drops only points that are proved not to stick out on that side.
