@@ -22,9 +22,14 @@ func (m *Multiples) Quotients(dst, x []int64) (flat, sloped Spread) {
 		flat.Low, flat.High, sloped.Low, sloped.High = quotientsAsm(m, &dst[0], &x[0], len(x))
 		return flat, sloped
 	}
-	var low, high, lowSloped, highSloped, line int64
-	for i, y := range x {
-		f := m.Quotient(y)
+	var low, high, lowSloped, highSloped int64
+	done := 0
+	if tier == AVX2 && len(x) >= 4 {
+		done = len(x) &^ 3
+		low, high, lowSloped, highSloped = quotients256(m, &dst[0], &x[0], done)
+	}
+	for i, line := done, m.Slope*int64(done); i < len(x); i++ {
+		f := m.Quotient(x[i])
 		dst[i], low, high = f, min(low, f), max(high, f)
 		lowSloped, highSloped, line = min(lowSloped, f-line), max(highSloped, f-line), line+m.Slope
 	}
@@ -32,7 +37,7 @@ func (m *Multiples) Quotients(dst, x []int64) (flat, sloped Spread) {
 }
 
 // GroupSpreads takes two or more numbers. For each group it bounds their offsets x[i] - slope*i, and their steps from the
-// number before. If wraps, both are cut to 32 bits.
+// number before. If wraps, both are cut to 32 bits, which is quicker.
 func GroupSpreads(offsets, steps []Spread, x []int64, slope int64, wraps bool) {
 	var cut uint
 	if wraps {
@@ -41,6 +46,9 @@ func GroupSpreads(offsets, steps []Spread, x []int64, slope int64, wraps bool) {
 	last, k := 2*x[0]-x[1], 0
 	if whole := len(x) / GroupLen; tier == AVX512 && whole > 0 {
 		groupSpreadsAsm(&offsets[:whole][0], &steps[:whole][0], &x[0], whole, slope, last, cut)
+		last, k = x[whole*GroupLen-1], whole
+	} else if tier == AVX2 && whole > 0 && wraps {
+		groupSpreads256(&offsets[:whole][0], &steps[:whole][0], &x[0], whole, slope, last)
 		last, k = x[whole*GroupLen-1], whole
 	}
 	for line := slope * int64(k*GroupLen); k < len(offsets); k++ {
@@ -61,8 +69,8 @@ func AppendGroups(b []byte, fields []int32, codes []uint8) []byte {
 	b = b[:cap(b)]
 	for k, code := range codes {
 		width, group := uint(CodedWidth(code)), fields[k*GroupLen:min(len(fields), (k+1)*GroupLen)]
-		if tier == AVX512 && len(group) == GroupLen {
-			packGroupAsm(b[at:], group, width)
+		if len(group) == GroupLen && (tier == AVX512 || width <= widestQuad) {
+			packGroup(b[at:], (*[GroupLen]int32)(group), width)
 			at += 2 * int(width)
 			continue
 		}
@@ -77,4 +85,24 @@ func AppendGroups(b []byte, fields []int32, codes []uint8) []byte {
 		at += int(used+7) / 8
 	}
 	return b[:at]
+}
+
+// widestQuad is the width of which four fields fit a word, wherever in a byte they begin.
+const widestQuad = 15
+
+func packGroup(dst []byte, fields *[GroupLen]int32, width uint) {
+	if tier == AVX512 {
+		packGroupAsm(dst, fields[:], width)
+		return
+	}
+	width %= widestQuad + 1
+	mask := uint64(1)<<width - 1
+	quad := func(f *[4]int32) uint64 {
+		return uint64(f[0])&mask | uint64(f[1])&mask<<width | (uint64(f[2])&mask|uint64(f[3])&mask<<width)<<(2*width)
+	}
+	for half := range uint(2) { // eight fields end on a byte, and four on a half of one
+		first, second := quad((*[4]int32)(fields[8*half:])), quad((*[4]int32)(fields[8*half+4:]))
+		binary.LittleEndian.PutUint64(dst[half*width:], first)
+		binary.LittleEndian.PutUint64(dst[half*width+width/2:], first>>(width/2*8)|second<<(width%2*4))
+	}
 }

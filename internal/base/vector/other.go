@@ -63,6 +63,9 @@ func tallyAsm(_, _ *float64, _ int, _ float64) (_, _, _, _ float64)      { panic
 func shiftAsm(_, _ *float64, _ int, _, _ float64) (_, _, _ float64)      { panic("unreachable") }
 func missAsm(*Parabola, *float64, int, float64) float64                  { panic("unreachable") }
 
+func quotients256(*Multiples, *int64, *int64, int) (_, _, _, _ int64) { panic("unreachable") }
+func groupSpreads256(_, _ *Spread, _ *int64, _ int, _, _ int64)       { panic("unreachable") }
+
 func peel512(_, _ *Path, _ int, _ float64) int { panic("unreachable") }
 func peel256(_, _ *Path, _ int, _ float64) int { panic("unreachable") }
 

@@ -253,3 +253,123 @@ more:
 	JGE  field
 	MOVQ R15, greatest+40(FP)
 	RET
+
+// AVX2 has neither a signed shift nor a product of 64 bits. So it flips negative numbers, and multiplies by halves.
+TEXT ·quotients256(SB), NOSPLIT, $0-64
+	MOVQ         m+0(FP), AX
+	MOVQ         dst+8(FP), DI
+	MOVQ         x+16(FP), SI
+	MOVQ         n+24(FP), CX
+	VPBROADCASTQ Multiples_First(AX), Y8
+	VPBROADCASTQ (Multiples_Divisor+Divisor_inverse)(AX), Y10
+	VPSRLQ       $32, Y10, Y11
+	VPBROADCASTQ (Multiples_Divisor+Divisor_twos)(AX), Y12
+	MOVQ         Multiples_Slope(AX), DX
+	VMOVQ        DX, X7
+	VPSLLDQ      $8, X7, X7
+	VPBROADCASTQ Multiples_Slope(AX), Y9
+	VPADDQ       Y9, Y9, Y9
+	VPADDQ       X9, X7, X4
+	VINSERTI128  $1, X4, Y7, Y7              // the line
+	VPADDQ       Y9, Y9, Y9
+	VPXOR        X0, X0, X0
+	VPXOR        X1, X1, X1
+	VPXOR        X2, X2, X2
+	VPXOR        X3, X3, X3
+	VPXOR        X13, X13, X13
+
+loop:
+	VMOVDQU  (SI), Y4
+	VPSUBQ   Y8, Y4, Y4
+	VPCMPGTQ Y4, Y13, Y5
+	VPXOR    Y5, Y4, Y4
+	VPSRLVQ  Y12, Y4, Y4
+	VPXOR    Y5, Y4, Y4
+	VPSRLQ   $32, Y4, Y5
+	VPMULUDQ Y10, Y5, Y5
+	VPMULUDQ Y11, Y4, Y6
+	VPMULUDQ Y10, Y4, Y4
+	VPADDQ   Y6, Y5, Y5
+	VPSLLQ   $32, Y5, Y5
+	VPADDQ   Y5, Y4, Y4
+	VMOVDQU  Y4, (DI)
+	VPSUBQ   Y7, Y4, Y5
+	VPADDQ   Y9, Y7, Y7
+	LOWER(Y4, Y0)
+	RAISE(Y4, Y1)
+	LOWER(Y5, Y2)
+	RAISE(Y5, Y3)
+	ADDQ     $32, SI
+	ADDQ     $32, DI
+	SUBQ     $4, CX
+	JG       loop
+	REDUCE(LOWER, Y0, X0, low+32(FP))
+	REDUCE(RAISE, Y1, X1, high+40(FP))
+	REDUCE(LOWER, Y2, X2, lowSloped+48(FP))
+	REDUCE(RAISE, Y3, X3, highSloped+56(FP))
+	VZEROUPPER
+	RET
+
+// The order in which VSHUFPS leaves the low halves of eight numbers.
+DATA shuffled<>+0(SB)/8, $0x0706030205040100
+GLOBL shuffled<>(SB), RODATA|NOPTR, $8
+
+// BOUNDS leaves pairs in a: the least, and the complement of the greatest, of some lanes of a and b. Y13 is all ones.
+#define BOUNDS(a, b) \
+	VPMINSD    a, b, Y6 \
+	VPMAXSD    a, b, b  \
+	VPXOR      Y13, b, b \
+	VPUNPCKLDQ b, Y6, a \
+	VPUNPCKHDQ b, Y6, b \
+	VPMINSD    b, a, a
+
+// It works on the low 32 bits of the numbers.
+TEXT ·groupSpreads256(SB), NOSPLIT, $0-48
+	MOVQ         offsets+0(FP), DI
+	MOVQ         steps+8(FP), DX
+	MOVQ         x+16(FP), SI
+	MOVQ         groups+24(FP), CX
+	VPBROADCASTQ slope+32(FP), Y9
+	VPBROADCASTD X9, Y9
+	VPMOVZXBD    shuffled<>(SB), Y7
+	VPMULLD      Y9, Y7, Y7             // the line
+	VPSLLD       $3, Y9, Y9
+	VPBROADCASTQ last+40(FP), Y8
+	VPCMPEQD     Y13, Y13, Y13
+	VPSLLQ       $32, X13, X12
+
+loop:
+	VMOVDQU      (SI), Y0
+	VPERMQ       $0x90, Y0, Y2
+	VPBLENDD     $3, Y8, Y2, Y2
+	VSHUFPS      $0x88, 32(SI), Y0, Y0
+	VSHUFPS      $0x88, 24(SI), Y2, Y2
+	VMOVDQU      64(SI), Y1
+	VMOVDQU      56(SI), Y3
+	VSHUFPS      $0x88, 96(SI), Y1, Y1
+	VSHUFPS      $0x88, 88(SI), Y3, Y3
+	VPBROADCASTQ 120(SI), Y8
+	VPSUBD       Y2, Y0, Y2
+	VPSUBD       Y3, Y1, Y3
+	VPSUBD       Y7, Y0, Y0
+	VPADDD       Y9, Y7, Y7
+	VPSUBD       Y7, Y1, Y1
+	VPADDD       Y9, Y7, Y7
+	BOUNDS(Y0, Y1)
+	BOUNDS(Y2, Y3)
+	VPUNPCKLQDQ  Y2, Y0, Y1
+	VPUNPCKHQDQ  Y2, Y0, Y3
+	VPMINSD      Y3, Y1, Y1
+	VEXTRACTI128 $1, Y1, X3
+	VPMINSD      X3, X1, X1
+	VPXOR        X12, X1, X1
+	VPMOVSXDQ    X1, Y1
+	VMOVDQU      X1, (DI)
+	VEXTRACTI128 $1, Y1, (DX)
+	ADDQ         $128, SI
+	ADDQ         $16, DI
+	ADDQ         $16, DX
+	DECQ         CX
+	JG           loop
+	VZEROUPPER
+	RET

@@ -104,3 +104,11 @@ func quotientsAsm(m *Multiples, dst, x *int64, n int) (low, high, lowSloped, hig
 
 //go:noescape
 func groupSpreadsAsm(offsets, steps *Spread, x *int64, groups int, slope, last int64, cut uint)
+
+// quotients256 takes a positive multiple of four numbers.
+//
+//go:noescape
+func quotients256(m *Multiples, dst, x *int64, n int) (low, high, lowSloped, highSloped int64)
+
+//go:noescape
+func groupSpreads256(offsets, steps *Spread, x *int64, groups int, slope, last int64)

@@ -1,6 +1,8 @@
 package slice
 
 import (
+	"math"
+
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/base/vector"
@@ -56,11 +58,12 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 	}
 	for len(t) > 0 {
 		n := min(len(t), LeafLen-len(b.t))
-		b.t, b.v, b.run.n = append(b.t, t[:n]...), append(b.v, v[:n]...), b.run.n+n
-		t, v = t[n:], v[n:]
-		if len(b.t) == LeafLen {
+		if b.run.n += n; n == LeafLen {
+			b.addLeaf(t[:n], v[:n], true)
+		} else if b.t, b.v = append(b.t, t[:n]...), append(b.v, v[:n]...); len(b.t) == LeafLen {
 			b.endLeaf(true)
 		}
+		t, v = t[n:], v[n:]
 	}
 }
 
@@ -111,44 +114,60 @@ func (b *Builder) reserve(bytes int) {
 	}
 }
 
+// endLeaf writes the unfinished leaf.
 func (b *Builder) endLeaf(withNode bool) {
-	b.reserve(len(b.t)*16 + vector.Overread)
-	index, start := len(b.starts), len(b.data)
-	b.starts = append(b.starts, start)
-	b.data = appendChecksum(b.appendLeaf(b.data), start, unitID{index: index}.seed(b.run.id))
-
-	if index > 0 && b.t[0] <= b.run.last {
-		panic("slice: times out of order")
-	}
-	b.run.last = b.t[len(b.t)-1]
-	s := summary{count: len(b.t)}
-	shortest, wrapped := ^uint64(0), b.t[0]
-	for i := 1; i < len(b.t); i++ {
-		if b.t[i] <= b.t[i-1] {
-			panic("slice: times out of order")
-		}
-		gap := uint64(b.t[i] - b.t[i-1])
-		s.gap, shortest, wrapped = max(s.gap, gap), min(shortest, gap), wrapped+b.t[i]
-	}
-	s.even = shortest >= s.gap
-	if index == 0 {
-		b.step = int64(s.gap)
-	}
-	b.run.even = b.run.even && s.even && b.t[0] == b.run.first+b.step*int64(index*LeafLen) &&
-		(s.count == 1 || int64(s.gap) == b.step)
-	if withNode {
-		s.sumT = exact.SumRising(b.t, wrapped)
-		s.sumV.AddAll(b.v)
-		b.addNode(1, &s, b.t, b.v, func(i int) int { return index*LeafLen + i })
-	}
+	b.addLeaf(b.t, b.v, withNode)
 	b.t, b.v = b.t[:0], b.v[:0]
 }
 
-func (b *Builder) appendLeaf(data []byte) []byte {
-	if b.Format != Version4 {
-		return b.encoder.appendPoints(data, b.t, b.v)
+func (b *Builder) addLeaf(t []int64, v []float64, withNode bool) {
+	b.reserve(len(t)*16 + vector.Overread)
+	index, start := len(b.starts), len(b.data)
+	shortest, longest := gapsOf(t)
+	if shortest == 0 || index > 0 && t[0] <= b.run.last {
+		panic("slice: times out of order")
 	}
-	return b.encoder.appendValues(b.sharer.appendTimes(data, &b.encoder, b.t), b.v, true)
+	s := summary{count: len(t), gap: longest, even: shortest >= longest}
+	b.starts, b.run.last = append(b.starts, start), t[len(t)-1]
+	b.data = appendChecksum(b.appendLeaf(b.data, t, v, s.even), start, unitID{index: index}.seed(b.run.id))
+	if index == 0 {
+		b.step = int64(s.gap)
+	}
+	b.run.even = b.run.even && s.even && t[0] == b.run.first+b.step*int64(index*LeafLen) &&
+		(s.count == 1 || int64(s.gap) == b.step)
+	if withNode {
+		wrapped, _, _ := vector.Moments(t, v)
+		s.sumT = exact.SumRising(t, wrapped)
+		s.sumV.AddAll(v)
+		b.addNode(1, &s, t, v, func(i int) int { return index*LeafLen + i })
+	}
+}
+
+// gapsOf returns the shortest and the longest time between a leaf's neighbours. The shortest is zero unless the times rise.
+func gapsOf(t []int64) (shortest, longest uint64) {
+	if last := len(t) - 1; last > 0 && t[0] < t[last] {
+		if _, steps := vector.Spreads(t); steps.Low > 0 && steps.High < math.MaxInt64/LeafLen { // so none has wrapped
+			return uint64(steps.Low), uint64(steps.High)
+		}
+	}
+	shortest = math.MaxUint64
+	for i := 1; i < len(t); i++ {
+		if t[i] <= t[i-1] {
+			return 0, 0
+		}
+		shortest, longest = min(shortest, uint64(t[i]-t[i-1])), max(longest, uint64(t[i]-t[i-1]))
+	}
+	return shortest, longest
+}
+
+func (b *Builder) appendLeaf(data []byte, t []int64, v []float64, even bool) []byte {
+	if even { // its column has only a base and a step
+		t = t[:min(len(t), 2)]
+	}
+	if b.Format != Version4 {
+		return b.encoder.appendPoints(data, t, v)
+	}
+	return b.encoder.appendValues(b.sharer.appendTimes(data, &b.encoder, t), v, true)
 }
 
 func (b *Builder) addNode(level int, s *summary, t []int64, v []float64, indexOf func(int) int) {

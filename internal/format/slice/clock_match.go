@@ -58,6 +58,9 @@ func (m *matcher) match(c *clock, t []int64) bool {
 	times := m.window.decode(c.data[s.offset:cap(c.data)], s.size)
 	s.row = min(Search(times, t[0]), LeafLen-1)
 	row := s.row
+	if len(t) == LeafLen && len(times)-row >= LeafLen && *(*[LeafLen]int64)(times[row:]) == *(*[LeafLen]int64)(t) { // the usual case, as one comparison of memory
+		return true
+	}
 	for i, at := range t {
 		if row < len(times) && times[row] == at {
 			row++

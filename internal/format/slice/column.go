@@ -50,7 +50,7 @@ func (c *column) fit(x []int64, how fitting) {
 	}
 	width := vector.ValidWidth(bits.Len64(uint64(high - low)))
 	c.Packing = vector.Packing{Base: x[0] + low*unit, Step: slope * unit, Unit: unit, Width: width}
-	if len(x) >= minGrouped && c.grouped.fit(fields, x[0], unit, slope, how == low32Bit) {
+	if len(x) >= minGrouped && c.grouped.fit(fields, flat, x[0], unit, slope, how == low32Bit) {
 		// A little is given for the form that charts search faster.
 		c.isGrouped = c.grouped.bytes <= c.Size(len(x))*17/16
 		if c.isGrouped {
