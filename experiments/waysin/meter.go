@@ -10,47 +10,42 @@ import (
 	"time"
 )
 
-// cost is what all nodes have spent. Each node is a zone, so all that they send each other crosses zones.
+// cost is what all nodes have spent.
 type cost struct {
-	took, cpu     time.Duration
-	written, sent int64
+	took, cpu time.Duration
+	written   int64
 }
 
 func (c *cost) add(more cost) {
 	c.took += more.took
 	c.cpu += more.cpu
 	c.written += more.written
-	c.sent += more.sent
 }
 
 func (c *cost) per(points int) string {
 	n := float64(points)
-	return fmt.Sprintf("%4.0f ns, %5.1f bytes to disk and %5.1f between zones for a point; %.0f s",
-		float64(c.cpu)/n, float64(c.written)/n, float64(c.sent)/n, c.took.Seconds())
+	return fmt.Sprintf("%4.0f ns and %5.1f bytes to disk for a point; %.0f s", float64(c.cpu)/n, float64(c.written)/n, c.took.Seconds())
 }
 
-// meter divides a cluster's cost into periods. It leaves out the CPU time of its own readings.
+// meter divides a cluster's cost into periods.
 type meter struct {
-	read func() cost // returns the cost since the last reading
-	err  error       // the first
+	cluster *cluster
+	last    cost
+	lastAt  time.Time
 }
 
-func (c *cluster) newMeter(ctx context.Context) *meter {
-	m := new(meter)
-	var last cost
-	var lastAt time.Time
-	m.read = func() cost {
-		now := cost{cpu: c.cpu(), written: c.written()}
-		sent, err := c.sumMetric(ctx, "shardline_peer_sent_bytes_total")
-		if m.err == nil {
-			m.err = err
-		}
-		since := cost{time.Since(lastAt), now.cpu - last.cpu, now.written - last.written, sent - last.sent}
-		last, lastAt = cost{cpu: c.cpu(), written: now.written, sent: sent}, time.Now()
-		return since
-	}
-	m.read()
-	return m
+// read returns the cost since the last reading.
+func (m *meter) read() cost {
+	now := cost{cpu: m.cluster.cpu(), written: m.cluster.written()}
+	since := cost{time.Since(m.lastAt), now.cpu - m.last.cpu, now.written - m.last.written}
+	m.last, m.lastAt = now, time.Now()
+	return since
+}
+
+// sent returns all that the nodes have sent each other. Each is a zone. To ask costs them as much as a small seal, some of it
+// afterwards, so it is no part of a reading.
+func (c *cluster) sent(ctx context.Context) (bytes int64, _ error) {
+	return c.sumMetric(ctx, "shardline_peer_sent_bytes_total")
 }
 
 // sumMetric adds up a metric over its labels and the nodes.

@@ -57,7 +57,8 @@ func liveWeek(ctx context.Context, turbines *fleet.Fleet) error {
 	}
 
 	var posting, afterwards cost
-	meter, charts := c.newMeter(ctx), newDashboards(turbines)
+	meter, charts := &meter{cluster: c}, newDashboards(turbines)
+	meter.read()
 	for now := start; now < end; {
 		for sealAt := min(end, now+int64(*sealEvery)); now < sealAt; {
 			now = min(sealAt, now+int64(*every))
@@ -89,8 +90,9 @@ func liveWeek(ctx context.Context, turbines *fleet.Fleet) error {
 	}
 	c.awaitRest(lastRest)
 	afterwards.add(meter.read())
-	if meter.err != nil {
-		return meter.err
+	sent, err := c.sent(ctx)
+	if err != nil {
+		return err
 	}
 
 	points := 0
@@ -102,6 +104,7 @@ func liveWeek(ctx context.Context, turbines *fleet.Fleet) error {
 	fmt.Println("seals and the rest:", afterwards.per(points))
 	posting.add(afterwards)
 	fmt.Println("in all:            ", posting.per(points))
+	fmt.Printf("between zones:       %.1f bytes for a point, with those of any dashboards\n", float64(sent)/float64(points))
 	charts.report()
 	return checkWeek(ctx, c, turbines, start, end)
 }
