@@ -21,10 +21,15 @@ var squeezes = func() (all [16]squeeze) {
 	return all
 }()
 
-// peel512 and peel256 test the n points after the first, and return how many stay. For the latter n is a multiple of four.
+// peel256 is peel512 for a multiple of four.
+func peel256(to, from *Path, n int, margin float64) int {
+	return squeezing256(to, from, n, margin, &squeezes)
+}
+
+// peel512 tests the n points after the first, and returns how many stay.
 //
 //go:noescape
 func peel512(to, from *Path, n int, margin float64) int
 
 //go:noescape
-func peel256(to, from *Path, n int, margin float64) int
+func squeezing256(to, from *Path, n int, margin float64, table *[16]squeeze) int

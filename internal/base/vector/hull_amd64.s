@@ -74,14 +74,14 @@ keep:
 	VZEROUPPER
 	RET
 
-TEXT ·peel256(SB), NOSPLIT, $0-40
+TEXT ·squeezing256(SB), NOSPLIT, $0-48
 	MOVQ         to+0(FP), AX
 	MOVQ         from+8(FP), DX
 	MOVQ         n+16(FP), CX
 	MOVQ         margin+24(FP), R12
 	PATHS
 	VBROADCASTSD margin+24(FP), Y14
-	LEAQ         ·squeezes(SB), R13
+	MOVQ         table+32(FP), R13
 	VPXOR        X13, X13, X13
 	XORL         AX, AX
 
@@ -126,6 +126,6 @@ keep:
 	ADDQ      $16, BX
 	SUBQ      $4, CX
 	JG        loop
-	MOVQ      AX, ret+32(FP)
+	MOVQ      AX, ret+40(FP)
 	VZEROUPPER
 	RET
