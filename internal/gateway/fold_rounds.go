@@ -114,7 +114,7 @@ func (f *folding) askQuotes(ctx context.Context, sum *quotes) (err error) {
 	for g := range exact {
 		if choices[g] != nil || len(exact[g]) > 0 {
 			ask := wire.FoldAsk{Group: cluster.GroupID(g), Index: q.cut[g], Exact: exact[g], Generation: q.generation}
-			replicas := scatter.AnyOf(q.topo.Groups[g].Members())
+			replicas := replicaSites(q.topo.Groups[g])
 			replicas.Key = uint64(g)<<32 | 1 // where levels exceed the caches, one replica keeps them
 			f.homes, asks = append(f.homes, &foldHome{ask: ask, replicas: replicas}), append(asks, wire.GroupAsk{Group: ask.Group})
 		}

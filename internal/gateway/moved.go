@@ -4,10 +4,20 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/scatter"
 )
 
 // errReplicasMoved starts a query again.
 var errReplicasMoved = cluster.Errorf(cluster.Overtaken, "a group's replicas have moved")
+
+// replicaSites returns where a group can be read. The newcomer of a move is a last resort, as it has nothing until it has caught up.
+func replicaSites(g cluster.Group) *scatter.Sites {
+	if len(g.Leaving) == 0 || len(g.Replicas) < cluster.Copies {
+		return scatter.AnyOf(g.Members())
+	}
+	last := len(g.Replicas) - 1
+	return &scatter.Sites{Nodes: slices.Concat(g.Replicas[:last], g.Leaving, g.Replicas[last:]), Near: last + len(g.Leaving)}
+}
 
 // replicasMoved reports whether some nodes were a group's members when the query began, and it now has a replica elsewhere.
 func (q *query) replicasMoved(nodes []cluster.NodeID) bool {

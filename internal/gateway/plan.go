@@ -95,7 +95,7 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 				at.Key = q.remoteKey(p, s)
 			}
 		}
-		if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.Nodes, q.gw.cfg.Net.Self())) {
+		if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.NearNodes(), q.gw.cfg.Net.Self())) {
 			at = q.withSelf(at)
 		}
 		if n := len(p.pieces); n == 0 || !merge || p.startsEnd(i) || !q.absorb(&p.pieces[n-1].Sites, at) {

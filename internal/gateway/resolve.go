@@ -136,12 +136,12 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 		if req.All || choices[g] != nil || len(names) > 0 {
 			ask := wire.GroupAsk{Group: cluster.GroupID(g), Index: q.cut[g], Exact: names, Generation: q.generation}
 			ask.Since, ask.CarryLate = q.since(ask.Group), slices.Contains(want.late, ask.Group)
-			members := q.topo.Groups[g].Members()
-			if want.heads && ask.Since == 0 && !slices.Contains(members, q.gw.cfg.Net.Self()) {
+			replicas := replicaSites(q.topo.Groups[g])
+			if want.heads && ask.Since == 0 && !slices.Contains(replicas.Nodes, q.gw.cfg.Net.Self()) {
 				ask.Heads = q.gw.cfg.Caches.Heads.Spans(ask.Group)
 			}
 			req.Groups = append(req.Groups, ask)
-			tasks = append(tasks, scatter.Task{Sites: scatter.AnyOf(members), Work: work})
+			tasks = append(tasks, scatter.Task{Sites: replicas, Work: work})
 		}
 	}
 	req.Spec, req.Travel = wire.SpecOf(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))

@@ -204,9 +204,11 @@ func (t *Table) Status(id cluster.NodeID) Status {
 	if now-p.reported <= tuning.ReportLife {
 		s.CoreWait, s.DiskWait, s.Delay = t.PerCore(p.load.Work), p.load.Disk, p.delay
 	}
+	// A new control leader reports nobody absent for a while, and a death often brings one.
+	dead := topo != nil && id != t.Self() && int(id) <= len(topo.Nodes) && topo.Node(id).Gone()
 	if p.verdict != Healthy {
 		t.ping(id, p, now)
-	} else if missed || now < p.shunnedTil {
+	} else if missed || dead || now < p.shunnedTil {
 		s.Health = Shunned
 	}
 	return s

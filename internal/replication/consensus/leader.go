@@ -33,6 +33,8 @@ type leadership struct {
 	laggards []cluster.NodeID // followers whose state machines are behind
 
 	changing      uint64         // the index of a membership change that is not yet applied
+	recruitBy     time.Duration  // see givesWay; zero until a new member is wanted
+	burstUntil    time.Duration  // likewise
 	transferee    cluster.NodeID // who is being handed the lead
 	transferUntil time.Duration  // when that is given up; the next may start some time later
 

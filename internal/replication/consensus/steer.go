@@ -7,18 +7,26 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
 
-// transferPause separates a hand-over that failed from the next attempt.
-const transferPause = 2 * time.Second
+const (
+	// transferPause separates a hand-over that failed from the next attempt.
+	transferPause = 2 * time.Second
+	// burstGap is how long a node may be without a queue of queries in the midst of a burst.
+	burstGap = 500 * time.Millisecond
+)
 
 // steer takes the next step towards the wanted members and leader, or away from a node that is stuck.
 func (r *replica) steer(now time.Duration, followers []follower) {
 	if r.transferee != 0 {
 		return
+	}
+	if r.host.turns.QueriesQueue() {
+		r.burstUntil = now + burstGap
 	}
 	s := situation{self: r.host.self, members: r.members, want: r.wanted(now), followers: followers}
 	heir := s.relief(r.host.writer.holdingUp(now) - r.host.peers.Pulses.Leniency())
@@ -30,7 +38,9 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		heir = s.successor()
 	} else if !stalled && r.takesProposals() && len(s.want) > 0 {
 		if kind, node := s.change(); node != 0 {
-			r.proposeChange(kind, node)
+			if kind != pb.ConfChangeAddLearnerNode || !r.givesWay(now) {
+				r.proposeChange(kind, node)
+			}
 			return
 		}
 		heir = s.heir()
@@ -44,6 +54,15 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		r.raft.TransferLeader(uint64(heir))
 		r.host.Rouse()
 	}
+}
+
+// givesWay reports whether a new member should wait for a burst of queries to pass, since its checkpoint takes this node's
+// cores and halts this replica for a moment. None waits past gate.MostYield, nor if the group is short of voters.
+func (r *replica) givesWay(now time.Duration) bool {
+	if r.recruitBy == 0 {
+		r.recruitBy = now + gate.MostYield
+	}
+	return now < min(r.recruitBy, r.burstUntil) && len(r.members.Voters) >= cluster.Copies && r.group != cluster.ControlGroup
 }
 
 func (r *replica) proposeChange(kind pb.ConfChangeType, node cluster.NodeID) {
@@ -64,7 +83,7 @@ func (r *replica) proposeChange(kind pb.ConfChangeType, node cluster.NodeID) {
 	}
 	if r.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(node)), Context: result}) == nil {
 		r.host.Rouse()
-		r.changing = r.store.last().Index + 1
+		r.changing, r.recruitBy = r.store.last().Index+1, 0
 		r.host.log.Info("changing members", "group", r.group, "voters", next.Voters, "learners", next.Learners)
 	}
 }

@@ -31,6 +31,7 @@ type Service struct {
 
 	roll     *liveness.Roll
 	surveyed indexSurvey // only the warden uses it
+	arrivals arrivals    // likewise
 
 	mu     locks.Mutex[Service]
 	heard  map[cluster.NodeID]sighting

@@ -142,21 +142,22 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 	defer func(wanted []cluster.Node) { t.Nodes = wanted }(t.Nodes)
 	t.Nodes = s.asAlive(t)
 	wish := t.Next()
-	placement.Rebalance(wish, indexes, len(t.Groups)+1, func(cluster.GroupID) bool { return true })
+	placement.Rebalance(wish, indexes, nil, len(t.Groups)+1, func(cluster.GroupID) bool { return true })
 	ids := slices.DeleteFunc(t.GroupIDs(), func(id cluster.GroupID) bool {
 		return len(t.Group(id).Leaving) == 0 && reflect.DeepEqual(t.Group(id), wish.Group(id)) && !hasDeadSecond(t, t.Group(id))
 	})
 	if len(ids) == 0 {
+		s.arrivals = nil
 		return false, placement.Unplaced(t, indexes) == 0 // room may come with no change of the topology
 	}
 	states, views := make([]progress, len(ids)), make([][]route.Replica, len(ids))
 	_ = sched.Each(s.cfg.Runtime, len(ids), surveyWidth, func(i int) error {
-		g := t.Group(ids[i])
-		live := slices.DeleteFunc(slices.Clone(g.Members()), func(n cluster.NodeID) bool { return t.Node(n).Gone() })
+		live := liveMembers(t, ids[i])
 		views[i] = s.client.router.Survey(ctx, live, ids[i])
-		states[i] = judge(g, t.Version-1, live, views[i])
+		states[i] = judge(t.Group(ids[i]), t.Version-1, live, views[i])
 		return nil
 	})
+	paced := s.arrivals.follow(t, ids, views, s.cfg.Runtime.Now())
 	// A move sends a group's head over the network, so only a few run at once.
 	limit, movable := max(2, len(t.Nodes)/4), map[cluster.GroupID]bool{}
 	for i, id := range ids {
@@ -177,7 +178,11 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 			limit--
 		}
 	}
-	return placement.Rebalance(t, indexes, limit, func(id cluster.GroupID) bool { return movable[id] }) || changed, false
+	changed = placement.Rebalance(t, indexes, paced, limit, func(id cluster.GroupID) bool { return movable[id] }) || changed
+	if paced.Waiting {
+		s.wake.Notify() // most arrive well within a wardenPeriod
+	}
+	return changed, false
 }
 
 // progress is how far a group is from its layout.

@@ -52,7 +52,7 @@ func TestGroupsDoubleAsNodesJoin(t *testing.T) {
 func TestASplitHoldsItsGroupsInPlace(t *testing.T) {
 	topo := bornAndJoined(3, 100)
 	BeginSplit(topo, 0)
-	Rebalance(topo, nil, 100, func(cluster.GroupID) bool { return true })
+	Rebalance(topo, nil, nil, 100, func(cluster.GroupID) bool { return true })
 	var staying []int
 	for g, group := range topo.Groups {
 		if len(group.Leaving) == 0 {

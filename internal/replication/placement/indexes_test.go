@@ -21,7 +21,7 @@ func fullnessOf(top *cluster.Topology, x *Indexes) []float64 {
 }
 
 func settleWithin(top *cluster.Topology, x *Indexes) {
-	for Rebalance(top, x, 2, anyGroup) {
+	for Rebalance(top, x, nil, 2, anyGroup) {
 		for _, id := range top.GroupIDs() {
 			top.SetGroup(id, cluster.Group{Replicas: top.Group(id).Replicas})
 		}

@@ -49,14 +49,18 @@ func checkCopies(t *testing.T, top *cluster.Topology, nodes []cluster.NodeID) {
 
 // settle completes each move at once, and returns how many there were.
 func settle(t *testing.T, top *cluster.Topology) (moves int) {
-	for round := 0; Rebalance(top, nil, 2, func(cluster.GroupID) bool { return true }); round++ {
-		started := 0
+	for round := 0; Rebalance(top, nil, nil, 2, func(cluster.GroupID) bool { return true }); round++ {
+		started, limited := 0, 0
 		for _, id := range top.GroupIDs() {
-			started += len(top.Group(id).Leaving)
+			for _, n := range top.Group(id).Leaving {
+				if started++; !top.Node(n).Gone() { // those are paced by Rebuilds
+					limited++
+				}
+			}
 			top.SetGroup(id, cluster.Group{Replicas: top.Group(id).Replicas})
 		}
 		moves += started
-		if started > 2 || round > 1000 {
+		if limited > 2 || round > 1000 {
 			t.Fatalf("round %d started %d moves", round, started)
 		}
 	}
@@ -104,7 +108,7 @@ func TestReplicasAndLeadersAreEven(t *testing.T) {
 		if slices.Max(replicas)-slices.Min(replicas) > 1 || slices.Max(leads)-slices.Min(leads) > 2 {
 			t.Errorf("%v: replicas %v, leads %v", size, replicas, leads)
 		}
-		if Rebalance(top, nil, 100, func(cluster.GroupID) bool { return true }) {
+		if Rebalance(top, nil, nil, 100, func(cluster.GroupID) bool { return true }) {
 			t.Errorf("%v: a new cluster is not at rest", size)
 		}
 	}

@@ -16,8 +16,6 @@ const (
 	leastGroups  = 16
 )
 
-const leastRebuilds = 2
-
 // DefaultGroups is the number of home groups for a new cluster of so many nodes.
 func DefaultGroups(nodes int) int { return max(leastGroups, groupsFor(nodes)) }
 
@@ -59,22 +57,26 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 
 // Rebalance changes an unpublished topology by one step towards copies on active nodes, in different
 // domains, evenly spread. It moves one replica of a group at a time, and only if indexes and movable allow.
-// Urgent moves come first. It starts at most limit, and reports whether it changed anything. The replicas of dead nodes
-// wait for no other moves, which may never end, so a few of them are replaced whatever the limit.
-func Rebalance(t *cluster.Topology, indexes *Indexes, limit int, movable func(cluster.GroupID) bool) bool {
+// Urgent moves come first. It reports whether it changed anything. The replicas of dead nodes are replaced as paced allows,
+// and other moves begin only once none of those waits, up to a limit for all.
+func Rebalance(t *cluster.Topology, indexes *Indexes, paced *Rebuilds, limit int, movable func(cluster.GroupID) bool) bool {
 	p := newPlanner(t)
 	p.indexes = newIndexPlan(t, indexes)
 	moved := map[cluster.GroupID]bool{}
-	steps := []func(cluster.GroupID) bool{p.rebuild, p.trim, p.repair, p.separate, p.gather}
+	for _, g := range p.leastSafeFirst() {
+		if !isTied(t, g) && movable(g) && p.rebuild(g, paced) {
+			moved[g] = true
+		}
+	}
+	if paced != nil && paced.Waiting {
+		return len(moved) > 0
+	}
+	steps := []func(cluster.GroupID) bool{p.trim, p.repair, p.separate, p.gather}
 	// The heaviest nodes give first, or a node that gave would have to be filled again.
 	for level := slices.Max(p.load); level >= p.lightest()+2; level-- {
 		steps = append(steps, func(g cluster.GroupID) bool { return p.even(g, level) })
 	}
-	for i, step := range steps {
-		limit := limit
-		if i == 0 {
-			limit = max(limit, leastRebuilds)
-		}
+	for _, step := range steps {
 		for _, g := range t.GroupIDs() {
 			if len(moved) < limit && !moved[g] && !isTied(t, g) && movable(g) && step(g) {
 				moved[g] = true
@@ -179,24 +181,6 @@ func (p *planner) replace(id cluster.GroupID, old, n cluster.NodeID) bool {
 
 func without(nodes []cluster.NodeID, n cluster.NodeID) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Clone(nodes), func(m cluster.NodeID) bool { return m == n })
-}
-
-// rebuild replaces a replica on a node that is gone, or else drops it. The last move may never end, so it does not wait for that.
-func (p *planner) rebuild(id cluster.GroupID) bool {
-	g := p.t.Group(id)
-	return slices.ContainsFunc(g.Replicas, func(old cluster.NodeID) bool {
-		if !p.t.Node(old).Gone() || len(g.Replicas) > p.places(id) {
-			return false
-		}
-		if p.replace(id, old, p.best(id, without(g.Replicas, old))) {
-			return true
-		}
-		dropped := Drop(p.t, id, old)
-		if dropped {
-			p.count(old, -1)
-		}
-		return dropped
-	})
 }
 
 // repair adds a missing replica, or replaces one on a draining node or a spared voter. During another move it only takes that one back.

@@ -40,7 +40,7 @@ func TestTheControlGroupHasFiveVotersWhereNoDomainWouldHaveThree(t *testing.T) {
 	} {
 		top := zones(letters)
 		checkVoters(t, top)
-		if got := len(top.Control.Replicas); got != want || Rebalance(top, nil, 100, anyGroup) {
+		if got := len(top.Control.Replicas); got != want || Rebalance(top, nil, nil, 100, anyGroup) {
 			t.Errorf("%s: %d voters, want %d and no move", letters, got, want)
 		}
 	}

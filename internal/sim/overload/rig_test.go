@@ -47,6 +47,22 @@ type server struct {
 func simulate(seed uint64, main func(*rig)) sim.Result { return simulateOn(seed, nodes, nodes, main) }
 
 func simulateOn(seed uint64, machines, groups int, main func(*rig)) sim.Result {
+	return simulateAs(seed, machines, func(members []cluster.Node) *cluster.Topology {
+		return placement.NewTopology(seed, members, groups, 1000*time.Hour)
+	}, main)
+}
+
+// simulateInCells has three zones, and places devices by their farm.
+func simulateInCells(seed uint64, machines int, window time.Duration, main func(*rig)) sim.Result {
+	return simulateAs(seed, machines, func(members []cluster.Node) *cluster.Topology {
+		for i := range members {
+			members[i].Domain = fmt.Sprint("zone-", i%3)
+		}
+		return placement.NewPlacedTopology(seed, members, machines, window, "farm")
+	}, main)
+}
+
+func simulateAs(seed uint64, machines int, layOut func([]cluster.Node) *cluster.Topology, main func(*rig)) sim.Result {
 	r := &rig{running: map[*sim.Process]*server{}, cores: make([]*sim.Cores, machines)}
 	return sim.Simulate(seed, r, func(f *sim.Fleet) {
 		members := make([]cluster.Node, machines)
@@ -54,7 +70,7 @@ func simulateOn(seed uint64, machines, groups int, main func(*rig)) sim.Result {
 			name := fmt.Sprint("node-", i+1)
 			members[i], r.cores[i] = cluster.Node{Name: name, Addr: name, Domain: name}, sim.NewCores(2)
 		}
-		r.Fleet, r.topology = f, placement.NewTopology(seed, members, groups, 1000*time.Hour)
+		r.Fleet, r.topology = f, layOut(members)
 		for range members {
 			r.gateways = append(r.gateways, f.Add())
 		}
