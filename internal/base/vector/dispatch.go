@@ -24,6 +24,9 @@ func Limit(t Tier) Tier {
 	return tier
 }
 
+// InUse returns the tier in use, for the assembly of other packages.
+func InUse() Tier { return tier }
+
 func padded(n int) int { return (n + Lanes - 1) &^ (Lanes - 1) }
 
 // Unpack fills dst from the fields at the start of src, which has Overread more bytes after them.

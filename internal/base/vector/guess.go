@@ -1,66 +1,124 @@
 package vector
 
-import "math"
+import (
+	"encoding/binary"
+	"math"
+)
 
-// GuessStep is how many points Guesses may load at a time.
-const GuessStep = 16
+const (
+	// GuessStep is how many points Guesses may load at a time.
+	GuessStep = 16
+	// SlopeRanges is how many ranges of slopes Guesses holds, and GuessRanges is the most that it checks for one bucket.
+	SlopeRanges, GuessRanges = 64, 8
+
+	// Epsilon covers eight roundings.
+	Epsilon = 0x1p-50
+	// Tiny covers every underflow, even one in a slope that is then multiplied by 2^64 ns.
+	Tiny = 0x1p-1000
+)
+
+// List is points in time order. Both slices have the capacity for GuessStep more.
+type List struct {
+	T []int64
+	V []float64
+}
 
 // Guess is one bucket of Guesses.
 type Guess struct {
-	// T and V hold from one to MaxBucket points in time order, of which [From, To) are inside the bucket. Both have the
-	// capacity for GuessStep more.
-	T        []int64
-	V        []float64
-	From, To int
-	// The next bucket has N points. These are the sums of their offsets from the origin, with values scaled.
-	N, SumT, SumV float64
+	// Its points are [First, End) of a list, of which [From, To) are inside the bucket. They are one to MaxBucket.
+	List, First, From, To, End int
+	// They hold the pick for the slopes that are in all of so many ranges, from this one on.
+	Range, Ranges int
 
-	// Run sets the rest: the sums of the offsets from the anchor, which point has the largest area, and the
-	// two largest areas, each to 40 bits. Second is zero if there is only one point.
-	Run, Rise   float64
-	Pick        int
-	Top, Second float64
+	// The bucket has N points. These are the sums of their offsets from an origin, with values scaled. The bounds on their
+	// errors also allow Epsilon of twice their size, and ErrV allows Tiny.
+	OriginT                            int64
+	OriginV, N, SumT, SumV, ErrT, ErrV float64
+
+	// Run sets the rest. Pick is the index in the list of the point with the largest area, and PickT and PickV are that point.
+	Pick  int
+	PickT int64
+	PickV float64
+	// Run and Rise are the sums of the next bucket's offsets from the anchor, and Slope and Doubt are SlopeOf those.
+	Run, Rise, Slope, Doubt float64
+	// Serves says that the ranges surely hold that slope. Leads says that lemma 1 puts the pick beyond all the other points.
+	Serves, Leads bool
 }
 
-// Guesses is LTTB in floating point, over some points of each bucket. It proves nothing: each pick depends on the one
-// before, so the chain is kept as short as can be, and the caller checks all its links at once afterwards.
-// No two times may differ by 2^63 or more.
+// Guesses is LTTB in floating point, over some points of each bucket. No two times may differ by 2^63 or more.
 type Guesses struct {
-	OriginT, AnchorT int64
-	OriginV, AnchorV float64 // scaled
+	AnchorT int64
+	AnchorV float64 // scaled
+	Lists   [3]List
+	// Slopes has the least and the greatest of each range, as the top 16 bits of a float32 each, unscaled. They go round, so
+	// the first GuessRanges come again at the end.
+	Slopes [4 * (SlopeRanges + GuessRanges)]byte
 }
 
-// Run returns how many picks it made. It stops at the first that is outside its bucket.
+// SlopeOf returns rise/run and its doubt, where those are the summed offsets of n points from the anchor, and are off
+// by at most riseErr and runErr. The conversions keep processors from differing, as a writer decides by what picks cost.
+func SlopeOf(n, run, runErr, rise, riseErr float64) (slope, doubt float64) {
+	least := run - runErr
+	if !(least+least >= n) { // the mean may not follow the anchor, so only exact arithmetic will do
+		return 0, math.Inf(1)
+	}
+	slope = rise / run
+	size := math.Abs(slope)
+	return slope, float64((riseErr+float64(size*runErr))*(1.001/least)) + float64(size*Epsilon)
+}
+
+// Run guesses the pick of each bucket but the last, which is only looked ahead to. It stops after the first that is
+// outside its bucket, and returns how many it guessed.
 func (g *Guesses) Run(buckets []Guess) int {
-	if len(buckets) > 0 && (tier == AVX512 || tier == AVX2 && g.suitsAVX2(buckets)) {
-		return guessAsm(g, &buckets[0], len(buckets))
+	if n := len(buckets) - 1; n > 0 && (tier == AVX512 || tier == AVX2 && g.suitsAVX2(buckets)) {
+		return guessAsm(g, &buckets[0], n)
 	}
 	anchorT, anchorV := g.AnchorT, g.AnchorV
-	for k := range buckets {
-		b := &buckets[k]
-		// The conversions keep processors from differing, as a writer decides by what these picks cost.
-		run, rise := b.SumT-float64(b.N*float64(anchorT-g.OriginT)), b.SumV-float64(b.N*(anchorV-g.OriginV))
+	for k := range len(buckets) - 1 {
+		b, next := &buckets[k], &buckets[k+1]
+		t, v := g.Lists[b.List].T[b.First:b.End], g.Lists[b.List].V[b.First:b.End]
+		run, rise := next.SumT-float64(next.N*float64(anchorT-next.OriginT)), next.SumV-float64(next.N*(anchorV-next.OriginV))
 		var top, second uint64
-		for i, v := range b.V[:len(b.T)] {
-			area := float64(run*(float64(v*Scale)-anchorV)) - float64(rise*float64(b.T[i]-anchorT))
+		for i := range t {
+			area := float64(run*(float64(v[i]*Scale)-anchorV)) - float64(rise*float64(t[i]-anchorT))
 			key := math.Float64bits(area)&(math.MaxInt64&^placeMask) | uint64(placeMask-i)
 			top, second = max(top, key), max(second, min(top, key))
 		}
-		b.Run, b.Rise, b.Pick = run, rise, placeMask-int(top&placeMask)
-		b.Top, b.Second = math.Float64frombits(top), math.Float64frombits(second)
-		if b.Pick < b.From || b.Pick >= b.To {
-			return k
+		pick := placeMask - int(top&placeMask)
+		b.Run, b.Rise, b.Pick, b.PickT, b.PickV = run, rise, b.First+pick, t[pick], v[pick]
+		b.Slope, b.Doubt = SlopeOf(next.N, run, next.ErrT+float64(math.Abs(run)*Epsilon), rise, next.ErrV+float64(math.Abs(rise)*Epsilon))
+		b.Serves, b.Leads = false, false
+		if b.Doubt <= math.MaxFloat64 {
+			slop := float64(b.Doubt*float64(max(t[len(t)-1]-anchorT, anchorT-t[0])|1)) + Tiny
+			b.Serves, b.Leads = g.serves(b), float64(math.Float64frombits(top)*(1-0x1p-39))-math.Float64frombits(second) > 2.001*run*slop
 		}
-		anchorT, anchorV = b.T[b.Pick], b.V[b.Pick]*Scale
+		if b.Pick < b.From || b.Pick >= b.To {
+			return k + 1
+		}
+		anchorT, anchorV = b.PickT, b.PickV*Scale
 	}
-	return len(buckets)
+	return max(len(buckets)-1, 0)
+}
+
+// serves widens the doubt by more than the rounding to float32 can take away.
+func (g *Guesses) serves(b *Guess) bool {
+	wide := float64((math.Abs(b.Slope)+b.Doubt)*0x1p-22) + b.Doubt + 0x1p-125*Scale
+	low, high := float32((b.Slope-wide)*(1/Scale)), float32((b.Slope+wide)*(1/Scale))
+	for k := range min(b.Ranges, GuessRanges) {
+		s := binary.LittleEndian.Uint32(g.Slopes[4*(b.Range+k):])
+		if !(math.Float32frombits(s<<16) <= low && high <= math.Float32frombits(s&^math.MaxUint16)) {
+			return false
+		}
+	}
+	return b.Ranges <= GuessRanges
 }
 
 func (g *Guesses) suitsAVX2(buckets []Guess) bool {
-	first, last := min(g.OriginT, g.AnchorT), max(g.OriginT, g.AnchorT)
-	for k := range buckets {
-		t := buckets[k].T
-		first, last = min(first, t[0]), max(last, t[len(t)-1])
+	first, last := g.AnchorT, g.AnchorT
+	for k := range buckets[:len(buckets)-1] {
+		b := &buckets[k]
+		t := g.Lists[b.List].T
+		first, last = min(first, t[b.First], buckets[k+1].OriginT), max(last, t[b.End-1], buckets[k+1].OriginT)
 	}
 	return last-first < longestAVX2
 }

@@ -2,6 +2,27 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "guess_amd64.h"
+
+DATA ·proofConsts+0(SB)/8, $0x7fffffffffffffff // all but the sign
+DATA ·proofConsts+8(SB)/8, $0x7fffffffffffffff
+DATA ·proofConsts+16(SB)/8, $0x3cd0000000000000 // Epsilon
+DATA ·proofConsts+24(SB)/8, $0x3cd0000000000000
+DATA ·proofConsts+32(SB)/8, $0x3ff004189374bc6a // 1.001
+DATA ·proofConsts+40(SB)/8, $0x0170000000000000 // Tiny
+DATA ·proofConsts+48(SB)/8, $0x4000020c49ba5e35 // 2.001
+DATA ·proofConsts+56(SB)/8, $0x3fefffffffffc000 // 1 - 2^-39
+DATA ·proofConsts+64(SB)/8, $0x3e90000000000000 // 2^-22
+DATA ·proofConsts+72(SB)/8, $0x3320000000000000 // 2^-125 * Scale
+DATA ·proofConsts+80(SB)/8, $0x44f0000000000000 // 1 / Scale
+DATA ·proofConsts+88(SB)/8, $0x44f0000000000000
+DATA ·proofConsts+96(SB)/8, $0 // a vague slope
+DATA ·proofConsts+104(SB)/8, $0x7ff0000000000000 // and its doubt
+DATA ·proofConsts+112(SB)/8, $0xffff0000ffff0000 // the greatest slopes
+DATA ·proofConsts+120(SB)/8, $0xffff0000ffff0000
+DATA ·proofConsts+128(SB)/8, $0xffff0000ffff0000
+DATA ·proofConsts+136(SB)/8, $0xffff0000ffff0000
+GLOBL ·proofConsts(SB), RODATA|NOPTR, $144
 
 // EIGHT ranks the areas of the next eight points that K1 has bits for. Z10 and Z11 have each lane's best two keys.
 #define EIGHT(at) \
@@ -49,32 +70,28 @@ TEXT ·guess512(SB), NOSPLIT, $0-32
 	VMOVDQU64    places<>(SB), Z18
 	MOVL         $8, AX
 	VPBROADCASTQ AX, Z19
-	VPBROADCASTQ Guesses_OriginT(R8), Z20
-	VBROADCASTSD Guesses_OriginV(R8), Z21
-	VPBROADCASTQ Guesses_AnchorT(R8), Z7
+	MOVQ         Guesses_AnchorT(R8), R13
+	VPBROADCASTQ R13, Z7
 	VBROADCASTSD Guesses_AnchorV(R8), Z6
+	MOVQ         n+16(FP), R12
 	XORQ         R10, R10
 
 bucket:
-	VPSUBQ       Z20, Z7, Z0
+	VPSUBQ.BCST  NEXT(Guess_OriginT), Z7, Z0
 	VCVTQQ2PD    Z0, Z0
-	VSUBPD       Z21, Z6, Z1
-	VMULPD.BCST  Guess_N(R9), Z0, Z0
-	VMULPD.BCST  Guess_N(R9), Z1, Z1
-	VBROADCASTSD Guess_SumT(R9), Z4
-	VBROADCASTSD Guess_SumV(R9), Z5
+	VSUBPD.BCST  NEXT(Guess_OriginV), Z6, Z1
+	VMULPD.BCST  NEXT(Guess_N), Z0, Z0
+	VMULPD.BCST  NEXT(Guess_N), Z1, Z1
+	VBROADCASTSD NEXT(Guess_SumT), Z4
+	VBROADCASTSD NEXT(Guess_SumV), Z5
 	VSUBPD       Z0, Z4, Z4
 	VSUBPD       Z1, Z5, Z5
-	VMOVSD       X4, Guess_Run(R9)
-	VMOVSD       X5, Guess_Rise(R9)
-	MOVQ         Guess_T(R9), SI
-	MOVQ         Guess_V(R9), DI
-	MOVQ         Guess_T+8(R9), CX
+	POINTS
 	VMOVDQA64    Z18, Z12
 	VPXORQ       Z10, Z10, Z10
 	VPXORQ       Z11, Z11, Z11
 
-	// Few buckets have over 48 points, so this loop's end is seldom mispredicted.
+	// A signal's buckets mostly have up to 16 points, or else up to 48, so these branches are seldom mispredicted.
 points:
 	MOVL    $48, DX
 	CMPQ    CX, DX
@@ -84,6 +101,8 @@ points:
 	KMOVQ   AX, K1
 	EIGHT(0)
 	EIGHT(64)
+	CMPQ    CX, $16
+	JLE     ranked
 	EIGHT(128)
 	EIGHT(192)
 	EIGHT(256)
@@ -93,32 +112,18 @@ points:
 	SUBQ    $48, CX
 	JG      points
 
-	VMOVDQA64 Z10, Z2
-	GREATEST(Z2)
-	VMOVQ     X2, AX
-	MOVQ      AX, Guess_Top(R9)
-	NOTL      AX
-	ANDL      $2047, AX
-	MOVQ      AX, Guess_Pick(R9)
-	VPCMPEQQ  Z2, Z10, K2
-	VMOVDQA64 Z11, K2, Z10
+ranked:
+	VMOVDQA64    Z10, Z2
 	GREATEST(Z10)
-	VMOVQ     X10, Guess_Second(R9)
-	CMPQ      AX, Guess_From(R9)
-	JL        done
-	CMPQ      AX, Guess_To(R9)
-	JGE       done
-
-	MOVQ         Guess_T(R9), SI
-	MOVQ         Guess_V(R9), DI
-	VPBROADCASTQ (SI)(AX*8), Z7
-	VMULPD.BCST  (DI)(AX*8), Z16, Z6
-	ADDQ         $Guess__size, R9
-	INCQ         R10
-	CMPQ         R10, n+16(FP)
-	JL           bucket
-
-done:
+	VMOVQ        X10, AX
+	NOTL         AX
+	ANDL         $const_placeMask, AX
+	VPBROADCASTQ (R11)(AX*8), Z7
+	VMULPD.BCST  (R14)(AX*8), Z16, Z6
+	VPCMPUQ      $4, Z2, Z10, K2
+	VMOVDQA64    Z2, K2, Z11
+	GREATEST(Z11)
+	PROVE
+	GO_ON
 	MOVQ R10, made+24(FP)
-	VZEROUPPER
 	RET

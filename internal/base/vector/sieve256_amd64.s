@@ -2,6 +2,7 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "guess_amd64.h"
 
 // SINCE loads four times as floats. Y7 is the bits of 1.5 * 2^52 less their origin, and Y8 is that number.
 #define SINCE(at) \
@@ -42,31 +43,29 @@ TEXT ·guess256(SB), NOSPLIT, $0-32
 	VMOVQ        AX, X9
 	VPBROADCASTQ X9, Y9
 	VPSUBQ       ·counting(SB), Y9, Y9
-	VPBROADCASTQ Guesses_OriginT(R8), Y3
-	VPSUBQ       Y3, Y8, Y3
-	VBROADCASTSD Guesses_OriginV(R8), Y15
+	MOVQ         Guesses_AnchorT(R8), R13
 	VPBROADCASTQ Guesses_AnchorT(R8), Y7
 	VBROADCASTSD Guesses_AnchorV(R8), Y6
-	LEAQ         ·keyMasks+(8*const_GuessStep)(SB), R12
+	LEAQ         ·keyMasks+(8*const_GuessStep)(SB), BX
+	MOVQ         n+16(FP), R12
 	XORQ         R10, R10
 
 bucket:
+	VPBROADCASTQ NEXT(Guess_OriginT), Y3
+	VPSUBQ       Y3, Y8, Y3
+	VBROADCASTSD NEXT(Guess_OriginV), Y15
 	VPADDQ       Y3, Y7, Y0
 	VPSUBQ       Y7, Y8, Y7
 	VSUBPD       Y8, Y0, Y0
 	VSUBPD       Y15, Y6, Y1
-	VBROADCASTSD Guess_N(R9), Y2
+	VBROADCASTSD NEXT(Guess_N), Y2
 	VMULPD       Y2, Y0, Y0
 	VMULPD       Y2, Y1, Y1
-	VBROADCASTSD Guess_SumT(R9), Y4
-	VBROADCASTSD Guess_SumV(R9), Y5
+	VBROADCASTSD NEXT(Guess_SumT), Y4
+	VBROADCASTSD NEXT(Guess_SumV), Y5
 	VSUBPD       Y0, Y4, Y4
 	VSUBPD       Y1, Y5, Y5
-	VMOVSD       X4, Guess_Run(R9)
-	VMOVSD       X5, Guess_Rise(R9)
-	MOVQ         Guess_T(R9), SI
-	MOVQ         Guess_V(R9), DI
-	MOVQ         Guess_T+8(R9), CX
+	POINTS
 	NEGQ         CX
 	VMOVDQA      Y9, Y12
 	VPXOR        X10, X10, X10
@@ -76,7 +75,7 @@ points:
 	MOVQ    $-const_GuessStep, DX
 	CMPQ    CX, DX
 	CMOVQGT CX, DX
-	LEAQ    (R12)(DX*8), DX
+	LEAQ    (BX)(DX*8), DX
 	FOUR(0)
 	FOUR(32)
 	FOUR(64)
@@ -93,33 +92,17 @@ points:
 	VPERMILPD    $1, X11, X1
 	BEST_TWO
 	VMOVQ        X10, AX
-	VMOVQ        X11, DX
-	XORL         BX, BX
-	CMPQ         Guess_T+8(R9), $1
-	CMOVQEQ      BX, DX
-	MOVQ         AX, Guess_Top(R9)
-	MOVQ         DX, Guess_Second(R9)
 	NOTL         AX
 	ANDL         $const_placeMask, AX
-	MOVQ         AX, Guess_Pick(R9)
-	CMPQ         AX, Guess_From(R9)
-	JL           done
-	CMPQ         AX, Guess_To(R9)
-	JGE          done
-
-	MOVQ         Guess_T(R9), SI
-	MOVQ         Guess_V(R9), DI
-	VPBROADCASTQ (SI)(AX*8), Y7
-	VBROADCASTSD (DI)(AX*8), Y6
+	VPBROADCASTQ (R11)(AX*8), Y7
+	VBROADCASTSD (R14)(AX*8), Y6
 	VMULPD       Y13, Y6, Y6
-	ADDQ         $Guess__size, R9
-	INCQ         R10
-	CMPQ         R10, n+16(FP)
-	JL           bucket
-
-done:
+	CMPQ         R15, (R11)
+	JNE          2(PC)
+	VPXOR        X11, X11, X11 // a lone point has no second
+	PROVE
+	GO_ON
 	MOVQ R10, made+24(FP)
-	VZEROUPPER
 	RET
 
 // CLEARS sets the lanes of y in which the offsets outweigh the doubt over the times, once op has joined both to the Lead's.

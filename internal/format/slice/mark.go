@@ -10,10 +10,8 @@ import (
 type Mark struct {
 	Page  int
 	Block int // in the page. It holds the point before the mark, or at the run's start the first point
-	// The block's candidates are [First, End) of the page's. Those before Next are before the mark, and are all
-	// those that are earlier than Until.
+	// The block's candidates are [First, End) of the page's. Those before Next are before the mark.
 	First, Next, End int
-	Until            int64
 
 	Rank, Doubt int // how many points are before the mark, give or take Doubt
 	Time        int64
@@ -26,8 +24,8 @@ type Mark struct {
 // placeStride leaves a window room for all the candidates of most blocks.
 const placeStride = vector.RankWindow / 2
 
-// place sets the mark's candidates, given its block and Until. Marks mostly come in order, and close together.
-func (p *SievePage) place(m *Mark) {
+// place sets the mark's candidates, given its block and that those before it are earlier than until. Marks mostly come in order, and close together.
+func (p *SievePage) place(m *Mark, until int64) {
 	first, next := p.firstOf(m.Block), p.next+1
 	if m.Block+1 < p.blocks {
 		next = p.firstOf(m.Block + 1)
@@ -41,10 +39,10 @@ func (p *SievePage) place(m *Mark) {
 		from += placeStride
 		window = (*[vector.RankWindow]int64)(p.T[from : from+vector.RankWindow])
 	}
-	a, b, c := vector.Ranks(window, first, m.Until, next)
+	a, b, c := vector.Ranks(window, first, until, next)
 	m.First, m.Next, m.End = from+a, from+b, from+c
 	if c == vector.RankWindow {
-		m.First, m.Next, m.End = Search(p.T, first), Search(p.T, m.Until), Search(p.T, next)
+		m.First, m.Next, m.End = Search(p.T, first), Search(p.T, until), Search(p.T, next)
 	}
 	p.placed, p.placedBlock = m.First, m.Block
 }
@@ -73,17 +71,17 @@ func (p *SievePage) MarkTime(m *Mark, t int64) bool {
 func (p *SievePage) markRank(m *Mark, i int) {
 	m.Block, m.Rank, m.Doubt = max(i-1, 0)>>(p.bits%64), p.first+i, 0
 	if p.step != 0 {
-		m.Until, m.T = p.start+int64(i-1)*p.step+1, p.evenSum(i)
-		p.place(m)
+		m.T = p.evenSum(i)
+		p.place(m, p.start+int64(i-1)*p.step+1)
 		p.estimate(m)
 		return
 	}
 	from, to := p.Covers(m.Block)
-	m.Until = p.firsts[m.Block]
-	p.place(m)
-	first, pace := m.Until, paceOf(to-from, m.Until, p.firsts[m.Block+1])
-	for ; m.Next < m.End && from+guessPlace(p.T[m.Next]-first, pace)+int(p.places[m.Next]) < m.Rank; m.Next++ {
-		m.Until = p.T[m.Next] + 1
+	first := p.firsts[m.Block]
+	p.place(m, first)
+	pace := paceOf(to-from, first, p.firsts[m.Block+1])
+	for m.Next < m.End && from+guessPlace(p.T[m.Next]-first, pace)+int(p.places.at(m.Next)) < m.Rank {
+		m.Next++
 	}
 	p.estimate(m)
 }
@@ -96,9 +94,8 @@ func (p *SievePage) markTime(m *Mark, t int64) {
 	b := p.blockBefore(t)
 	i, j := p.Covers(b)
 	guess := float64(t-1-p.firsts[b]) * paceOf(j-i, p.firsts[b], p.firsts[b+1])
-	m.Block, m.Rank, m.Doubt = b, min(i+1+int(guess), j), int(p.warps[b])+1
-	m.Until = t
-	p.place(m)
+	m.Block, m.Rank, m.Doubt = b, min(i+1+int(guess), j), int(p.warps.at(b))+1
+	p.place(m, t)
 	p.rankInLink(m)
 	p.estimate(m)
 }
@@ -155,8 +152,8 @@ type Offsets struct {
 
 // setEnds sets the marks that stand for the page's start and end.
 func (p *SievePage) setEnds() {
-	p.begin = Mark{Block: -1, Rank: p.first}
-	p.end = Mark{Block: p.blocks, Rank: p.first + p.n, T: p.evenSum(p.n), V: p.values.upTo(p.blocks)}
+	p.begin.Block, p.begin.Rank = -1, p.first
+	p.end.Block, p.end.Rank, p.end.T, p.end.V = p.blocks, p.first+p.n, p.evenSum(p.n), p.values.upTo(p.blocks)
 	if p.step == 0 {
 		p.end.T = p.times.upTo(p.blocks)
 	}

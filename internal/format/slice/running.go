@@ -12,7 +12,7 @@ import (
 type running struct {
 	quantum float64
 	ends    [PageBlocks + 1]int64 // in quanta
-	misses  [PageBlocks]int32     // codes for missOf
+	misses  smalls                // codes for missOf
 	wild    []wildBlock
 }
 
@@ -68,7 +68,7 @@ func (r *running) at(e *Estimate, b, whole int, f, each float64, doubt int) {
 	} else {
 		start, size, bend = r.curve(b, whole)
 	}
-	e.Sum, e.Err = r.quantum*(start+f*(size+(f-1)*bend)), r.quantum*missOf(r.misses[b])
+	e.Sum, e.Err = r.quantum*(start+f*(size+(f-1)*bend)), r.quantum*missOf(r.misses.at(b))
 	if doubt > 0 {
 		loose := float64(doubt) * each
 		e.Err, e.Each = e.Err+r.quantum*loose*loose*math.Abs(bend), r.quantum*(size+(2*f-1)*bend)*each
@@ -143,10 +143,11 @@ func (r *running) fit(o *offsets, f fineness) {
 	for b := range o.sums {
 		r.ends[b+1] = int64(math.RoundToEven(starts[b+1] * curve.Scale))
 	}
+	misses := r.misses.resize(len(o.sums))
 	for b := range o.sums {
 		start, own, bend := r.curve(b, len(o.x)/o.blockLen)
 		curve.Base, curve.Size, curve.Bend = float64(starts[b]*curve.Scale)-start, own, bend
-		r.misses[b] = missCode(max(math.Abs(curve.Base), curve.Miss(o.block(b))) + 0.125)
+		misses[b] = missCode(max(math.Abs(curve.Base), curve.Miss(o.block(b))) + 0.125)
 	}
 }
 
@@ -199,7 +200,7 @@ func (r *running) tame(o *offsets) {
 func (r *running) append(b []byte, e *encoder, blocks int) []byte {
 	var sizes, misses [PageBlocks]int64
 	for k := range blocks {
-		sizes[k], misses[k] = r.ends[k+1]-r.ends[k], int64(r.misses[k])
+		sizes[k], misses[k] = r.ends[k+1]-r.ends[k], int64(r.misses.at(k))
 	}
 	b = append(le.AppendUint16(b, uint16(math.Float64bits(r.quantum)>>52)), byte(len(r.wild)))
 	for _, w := range r.wild {
@@ -219,7 +220,7 @@ func (r *running) decode(c *cursor, blocks int, spare []int64) bool {
 	}
 	ends := r.ends[1 : blocks+1]
 	c.share = len(c.ahead) / 3
-	if !c.column(ends, 0) || !c.smallColumn(r.misses[:blocks], spare) {
+	if !c.column(ends, 0) || !r.misses.decode(c, blocks, spare) {
 		return false
 	}
 	c.share = 0

@@ -60,6 +60,9 @@ func (l *Link) Meets(t int64, v float64) bool {
 	return math.Abs(rise) < MaxLinkedValue && l.V+rise == v
 }
 
+// HasLinks reports whether any candidate may have a link.
+func (p *SievePage) HasLinks() bool { return len(p.links) > 0 }
+
 // InLink reports whether the points on both sides of a mark belong to one link, which begins at candidate m.Next-1.
 func (p *SievePage) InLink(m *Mark) bool {
 	return m.Next > 0 && m.Next < len(p.links) && p.links[m.Next-1] != int32(NoLink)
@@ -78,6 +81,51 @@ func (p *SievePage) Link(l *Link, k int) {
 	}
 }
 
+// Implied is what a link tells of the points on both sides of a mark: the last before it, and the first after.
+type Implied struct {
+	Known [2]Knowledge
+	T     [2]int64
+	V     [2]float64
+}
+
+// Knowledge is what a link tells of one point.
+type Knowledge uint8
+
+const (
+	// NotImplied is for a point that is not inside a link.
+	NotImplied Knowledge = iota
+	// Timed is for one that is known.
+	Timed
+	// Untimed is for one of which only the value is known. The time is that of a stand-in on the other side of the mark.
+	Untimed
+)
+
+// Imply sets e for a mark that is InLink.
+func (p *SievePage) Imply(e *Implied, m *Mark) {
+	t, v := (*[2]int64)(p.T[m.Next-1:]), (*[2]float64)(p.V[m.Next-1:])
+	e.V = [2]float64{v[0], v[0]}
+	switch {
+	case p.step == 0 && p.links[m.Next-1] == int32(LevelLink):
+		e.T[1], e.T[0] = p.Around(m)
+		e.Known = [2]Knowledge{Untimed, Untimed}
+		return
+	case p.step != 0 && v[0] == v[1]:
+		e.T[1] = p.start + int64(m.Rank-p.first)*p.step
+		e.T[0] = e.T[1] - p.step
+	default:
+		var l Link
+		p.Link(&l, m.Next-1)
+		e.T, e.V = [2]int64{l.Time(m.Rank - 1), l.Time(m.Rank)}, [2]float64{l.Value(m.Rank - 1), l.Value(m.Rank)}
+	}
+	e.Known = [2]Knowledge{}
+	if e.T[0] > t[0] {
+		e.Known[0] = Timed
+	}
+	if e.T[1] < t[1] {
+		e.Known[1] = Timed
+	}
+}
+
 // indexOf returns the index in the run of candidate k.
 func (p *SievePage) indexOf(k int) int {
 	if p.step != 0 { // the quotient is a whole number of at most 2^20, so a few roundings do no harm
@@ -89,7 +137,7 @@ func (p *SievePage) indexOf(k int) int {
 func (p *SievePage) unevenIndexOf(k int) int {
 	b := p.blockBefore(p.T[k] + 1)
 	i, j := p.Covers(b)
-	return i + guessPlace(p.T[k]-p.firsts[b], paceOf(j-i, p.firsts[b], p.firsts[b+1])) + int(p.places[k])
+	return i + guessPlace(p.T[k]-p.firsts[b], paceOf(j-i, p.firsts[b], p.firsts[b+1])) + int(p.places.at(k))
 }
 
 // isLinked reports whether there are links from each of the candidates [a, b). A link from the last candidate says

@@ -24,6 +24,7 @@ const (
 	// MaxBlockBits bounds Sieve.BlockBits.
 	MaxBlockBits = 11
 
+	pageGroups    = PageBlocks / GroupBlocks
 	sieveHeadSize = 34 // three times, a value and a count
 )
 
@@ -40,7 +41,7 @@ type SievePage struct {
 	step                int64   // zero unless the times are evenly spaced
 	pace                float64 // one over such a step
 	base                float64
-	slopes              [PageBlocks / GroupBlocks]struct{ low, high float64 } // scaled
+	slopes              [4 * pageGroups]byte // as they are stored
 	level               [PageBlocks / 8]byte
 	values              running
 	each                float64 // one over the length of a whole block
@@ -51,8 +52,8 @@ type SievePage struct {
 	times     running
 	blockPace float64               // blocks per nanosecond
 	firsts    [PageBlocks + 1]int64 // each block's first time
-	warps     [PageBlocks]int32     // how many points a guess at a rank from those can be off, less one
-	places    []int32               // how far each candidate's index in its block is from that guess
+	warps     smalls                // how many points a guess at a rank from those can be off, less one
+	places    smalls                // how far each candidate's index in its block is from that guess
 
 	links []int32 // a LinkKind for each candidate, or none
 	arcs  *arcs   // if its sieve has them
@@ -80,8 +81,10 @@ func (p *SievePage) Covers(b int) (i, j int) {
 
 // Serves reports whether the blocks [a, b] were sifted for all the scaled slopes from low to high.
 func (p *SievePage) Serves(a, b int, low, high float64) bool {
-	for _, s := range p.slopes[a>>groupBits : b>>groupBits+1] {
-		if !(s.low <= low && high <= s.high) {
+	low, high = low/vector.Scale, high/vector.Scale
+	for group := a >> groupBits; group <= b>>groupBits; group++ {
+		s := le.Uint32(p.slopes[uint(group)%pageGroups*4:])
+		if !(float64(math.Float32frombits(s<<16)) <= low && high <= float64(math.Float32frombits(s&^math.MaxUint16))) {
 			return false
 		}
 	}
@@ -157,6 +160,30 @@ func (p *SievePage) Detail(dst *Detail, m *Mark, kind DetailKind) (found bool, e
 // endOfTime follows a page's candidates, for vector.Ranks.
 var endOfTime = [vector.RankWindow]int64(slices.Repeat([]int64{math.MaxInt64}, vector.RankWindow))
 
+// smalls is a decoded column of small numbers. If all are the same, as is usual on a steady clock, it holds only a few.
+type smalls struct {
+	x    []int32
+	mask int // for an index
+}
+
+func (s *smalls) at(i int) int32 { return s.x[i&s.mask] }
+
+func (s *smalls) resize(n int) []int32 {
+	s.x, s.mask = resized(s.x, n), -1
+	return s.x
+}
+
+func (s *smalls) decode(c *cursor, n int, spare []int64) bool {
+	head := (*columnHead)(c.b[c.at:])
+	if head[0] != 0 || head[1]>>4 != 0 { // it has fields, or a step
+		return c.smallColumn(s.resize(n), spare)
+	}
+	base, _, _ := head.line()
+	x := int32(base)
+	*(*[4]int32)(s.resize(4)), s.mask, c.at = [4]int32{x, x, x, x}, 0, c.at+head.size()
+	return c.at <= c.end
+}
+
 // resized returns n numbers with the room that decoding needs.
 func resized[T any](x []T, n int) []T { return slices.Grow(x[:0], n+vector.GroupLen)[:n] }
 
@@ -170,11 +197,7 @@ func (p *SievePage) decode(c *cursor, hasArcs bool) bool {
 	}
 	p.start, p.next, p.step = int64(le.Uint64(head)), int64(le.Uint64(head[8:])), int64(le.Uint64(head[16:]))
 	p.base, p.pace = float(head[24:])*vector.Scale, 1/float64(max(p.step, 1))
-	for k := range groups {
-		s := le.Uint32(head[sieveHeadSize+4*k:])
-		p.slopes[k].low = float64(math.Float32frombits(s<<16)) * vector.Scale
-		p.slopes[k].high = float64(math.Float32frombits(s&^math.MaxUint16)) * vector.Scale
-	}
+	copy(p.slopes[:], head[sieveHeadSize:len(head)-1])
 	clear(p.level[:])
 	copy(p.level[:], c.take(int(head[len(head)-1])))
 	p.T = resized(p.T, PageBlocks*detailKinds) // spare until the candidates come
@@ -182,7 +205,7 @@ func (p *SievePage) decode(c *cursor, hasArcs bool) bool {
 		return false
 	}
 	if p.step == 0 {
-		if !p.times.decode(c, p.blocks, p.T) || !c.column(p.firsts[:p.blocks], 0) || !c.smallColumn(p.warps[:p.blocks], p.T) {
+		if !p.times.decode(c, p.blocks, p.T) || !c.column(p.firsts[:p.blocks], 0) || !p.warps.decode(c, p.blocks, p.T) {
 			return false
 		}
 		p.firsts[p.blocks], p.blockPace = p.next, paceOf(p.n, p.start, p.next)/float64(int(1)<<p.bits)
@@ -226,7 +249,8 @@ func (p *SievePage) decodeCandidates(c *cursor, count int) bool {
 	if n > MaxGroupCandidates*PageBlocks/GroupBlocks {
 		return false
 	}
-	p.T, p.V, p.places = resized(p.T, n+vector.RankWindow)[:n], resized(p.V, n), resized(p.places, n)
+	p.T, p.V = resized(p.T, n+vector.RankWindow)[:n], resized(p.V, n)
+	p.places.resize(0)
 	p.links = p.links[:0]
 	if count&flagLinks != 0 {
 		p.links = resized(p.links, n)
@@ -234,7 +258,7 @@ func (p *SievePage) decodeCandidates(c *cursor, count int) bool {
 			return false
 		}
 	}
-	if n > 0 && (p.step == 0 && !c.smallColumn(p.places, p.T) || !c.points(p.T, p.V)) {
+	if n > 0 && (p.step == 0 && !p.places.decode(c, n, p.T) || !c.points(p.T, p.V)) {
 		return false
 	}
 	*(*[vector.RankWindow]int64)(p.T[n : n+vector.RankWindow]) = endOfTime

@@ -7,30 +7,44 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
-// batchLen is the most buckets that are guessed at a time.
-const batchLen = 32
+const (
+	// batchLen is the most buckets that are guessed at a time.
+	batchLen = 32
+	// joinedList has the points of those guesses that are not just a page's candidates. The lists before it are the pages'.
+	joinedList = 2
+)
 
 // batch is a short cut for the usual case: buckets that lie, each with the one after it, in two pages of one sieve.
-// It works out all that does not depend on the anchors, guesses the picks in one quick chain, and then checks them.
+// It works out all that does not depend on the anchors, and then guesses and proves the picks in one quick chain.
 // Whatever it cannot prove goes to pickSifted.
 type batch struct {
 	*source
 	shift int // from an index of the Part to one of the source
 	group int
-	pages [2]*slice.SievePage // the first mark's, and the next once it is needed
+	pages [2]*slice.SievePage // the even one and the odd one
+	edges []int               // of the Part, from the first mark's on
 
-	ends    [batchLen + 2]int // as a share's
+	chain   vector.Guesses
 	marks   [batchLen + 2]slice.Mark
-	links   [batchLen + 2]edgeLink // at each mark
-	guesses [batchLen]vector.Guess
-	sums    [batchLen]nextSums
-	states  [batchLen]guessState
-	joined  columns // the points of those guesses that are not just a page's candidates
+	links   [batchLen + 2]edgeLink // at each mark, if linked
+	linked  bool                   // one of the pages has links
+	guesses [batchLen + 1]vector.Guess
+	states  [batchLen + 1]guessState
+	loose   [batchLen + 1][2]looseEnd // where the state says so
+}
+
+// edgeLink is what the link that a mark is in implies, if one was found.
+type edgeLink struct {
+	slice.Implied
+	found bool
 }
 
 // guessState is what a batch knows of a bucket beyond its guess. The arrays are for its start and its end.
 type guessState struct {
+	loose    bool    // the ranks at its ends are in doubt
 	straight bool    // it and the next bucket lie on the line of the link in which it starts
+	unfit    bool    // its guess has no points, or too many
+	_        bool    // so that the state is one word
 	untimed  [2]bool // the nearest rival stands for the point at the edge
 	detailed [2]bool // a detail has been added
 }
@@ -39,7 +53,7 @@ type guessState struct {
 // and leaves in own the share of the bucket after those.
 func (p *Part) siftBatches(picks []Point, edges []int, anchor Point, own *share) (made int) {
 	group := p.groupAt(edges[0], 0)
-	if len(p.groups[group].sources) > 1 || max(anchor.T, ^anchor.T) >= slice.MaxSievedTime {
+	if len(p.groups[group].sources) > 1 || max(anchor.T, ^anchor.T) >= slice.MaxSievedTime || own.to.Page > own.from.Page+1 {
 		return 0
 	}
 	if p.sifting.batch == nil {
@@ -47,169 +61,222 @@ func (p *Part) siftBatches(picks []Point, edges []int, anchor Point, own *share)
 	}
 	b := p.sifting.batch
 	b.source, b.group, b.shift = own.source, group, own.source.from-p.groups[group].start
-	b.ends[0], b.ends[1], b.marks[0], b.marks[1] = own.start, own.end, own.from, own.to
-	for b.marks[1].Page <= b.marks[0].Page+1 {
-		n := b.fill(p, edges[made+2:len(picks)+1])
+	b.edges, b.marks[0], b.marks[1] = edges[:len(picks)+1], own.from, own.to
+	b.turnTo(own.from.Page)
+	b.turnTo(own.to.Page)
+	b.setGuess(0)
+	for {
+		n := b.fill(p) - 1
 		if n == 0 {
 			break
 		}
-		b.pick(p, picks[made:made+n], edges[made:], anchor)
+		b.pick(p, picks[made:made+n], anchor)
 		made, anchor = made+n, picks[made+n-1]
-		b.ends[0], b.ends[1], b.marks[0], b.marks[1] = b.ends[n], b.ends[n+1], b.marks[n], b.marks[n+1]
+		b.edges, b.marks[0], b.marks[1] = b.edges[n:], b.marks[n], b.marks[n+1]
+		b.guesses[0], b.states[0], b.loose[0] = b.guesses[n], b.states[n], b.loose[n]
 	}
 	b.share(own, 0)
 	return made
 }
 
-func (b *batch) pageOf(m *slice.Mark) *slice.SievePage { return b.pages[(m.Page-b.marks[0].Page)&1] }
+func (b *batch) turnTo(index int) {
+	b.pages[index&1] = b.page(index)
+	b.pages[index&1].Lend(&b.chain)
+}
+
+func (b *batch) pageOf(m *slice.Mark) *slice.SievePage { return b.pages[m.Page&1] }
+
+// end returns edge k as a share has it.
+func (b *batch) end(k int) int {
+	if edge := b.edges[k]; edge >= 0 {
+		return edge + b.shift
+	}
+	return b.edges[k]
+}
 
 func (b *batch) isServed(k int) bool {
-	return b.source.isServed(b.ends[k], b.ends[k+1], &b.marks[k], &b.marks[k+1])
+	return b.source.isServed(b.end(k), b.end(k+1), &b.marks[k], &b.marks[k+1])
 }
 
 func (b *batch) share(s *share, k int) {
-	s.source, s.start, s.end, s.from, s.to, s.sifted = b.source, b.ends[k], b.ends[k+1], b.marks[k], b.marks[k+1], b.isServed(k)
+	s.source, s.start, s.end, s.from, s.to, s.sifted = b.source, b.end(k), b.end(k+1), b.marks[k], b.marks[k+1], b.isServed(k)
 }
 
-// fill prepares a bucket for each of the first edges, which end the buckets after them, and returns how many.
-func (b *batch) fill(p *Part, edges []int) int {
-	first := b.marks[0].Page
-	b.pages = [2]*slice.SievePage{b.page(first), nil}
-	if b.marks[1].Page > first {
-		b.pages[1] = b.page(first + 1)
-	}
-	if !b.isServed(0) {
-		return 0
-	}
-	for k := range 2 {
-		b.links[k].set(b.pageOf(&b.marks[k]), &b.marks[k])
-	}
-	originT, originV := b.pages[0].Origin()
-	b.joined = b.joined.slice(0, 0)
-	for k, edge := range edges[:min(len(edges), batchLen)] {
-		if !b.mark(p, k+2, edge) || !b.isServed(k+1) {
-			return k
+// fill adds buckets after the first, while they are served, and lie in the group and in two pages. It returns how many
+// there then are. All but the last are ready to be guessed.
+func (b *batch) fill(p *Part) (n int) {
+	clear(b.states[1:])
+	for n = 1; n < len(b.guesses) && n+1 < len(b.edges); n++ {
+		if from := &b.marks[n]; b.pageOf(from).IsTame() && from.Doubt == 0 {
+			n += b.pageOf(from).AddBuckets(b.guesses[n:], b.marks[n:], b.edges[n+1:], b.shift, b.to, b.sieve.Points)
 		}
-		b.states[k] = guessState{straight: b.links[k].found && b.isStraight(k)}
-		if b.states[k].straight {
-			continue
+		if n == len(b.guesses) || n+1 == len(b.edges) || !b.mark(p, n+1) || !b.isServed(n) {
+			break
 		}
-		if !b.setCandidates(k) {
-			return k
-		}
-		s, from, to := &b.sums[k], &b.marks[k+1], &b.marks[k+2]
-		*s = nextSums{Offsets: slice.Offsets{OriginT: originT, OriginV: originV}}
-		s.add(b.pageOf(from), from.Page, from, to)
-		if to.Page != from.Page {
-			s.add(b.pages[1], to.Page, from, to)
-		}
-		g := &b.guesses[k]
-		g.N, g.SumT, g.SumV = s.N, s.T, s.V
+		b.setGuess(n)
 	}
-	return min(len(edges), batchLen)
+	b.setLists(n - 1)
+	return n
 }
 
-// mark sets mark k, if the edge is in the group and the two pages.
-func (b *batch) mark(p *Part, k, edge int) bool {
-	m, page := &b.marks[k], b.pageOf(&b.marks[k-1])
-	b.ends[k] = edge
-	if edge >= 0 {
-		b.ends[k] += b.shift
-	}
-	if edge >= 0 && b.ends[k] > b.to || edge < 0 && p.sifting.timed[^edge].group != b.group {
+// mark sets mark k, if its edge is in the group and the two pages.
+func (b *batch) mark(p *Part, k int) bool {
+	m, edge := &b.marks[k], b.end(k)
+	if edge > b.to || edge < 0 && p.sifting.timed[^edge].group != b.group {
 		return false
 	}
-	for {
-		if edge >= 0 && page.MarkRank(m, b.ends[k]) || edge < 0 && page.MarkTime(m, p.sifting.timed[^edge].time) {
-			b.links[k].set(page, m)
+	for index := b.marks[k-1].Page; ; b.turnTo(index) {
+		if page := b.pages[index&1]; edge >= 0 && page.MarkRank(m, edge) || edge < 0 && page.MarkTime(m, p.sifting.timed[^edge].time) {
 			return true
 		}
-		if page == b.pages[1] {
+		if index++; index > b.marks[0].Page+1 {
 			return false
 		}
-		page = b.page(b.marks[0].Page + 1)
-		b.pages[1] = page
+	}
+}
+
+// setGuess sets all of guess k but for its points, unless those are a page's candidates.
+func (b *batch) setGuess(k int) {
+	from, to, g := &b.marks[k], &b.marks[k+1], &b.guesses[k]
+	page := b.pageOf(to)
+	if b.states[k] = (guessState{loose: from.Doubt|to.Doubt != 0}); from.Page == to.Page {
+		if page.SetGuess(g, from, to); page.IsTame() && !b.states[k].loose {
+			return
+		}
+	}
+	slice.SetRanges(g, from, to)
+	var s nextSums
+	s.OriginT, s.OriginV = page.Origin()
+	if from.Page != to.Page {
+		s.add(b.pageOf(from), from.Page, from, to)
+	}
+	s.add(page, to.Page, from, to)
+	g.OriginT, g.OriginV, g.N, g.SumT, g.SumV, b.loose[k] = s.OriginT, s.OriginV, s.N, s.T, s.V, s.loose
+	g.ErrT, g.ErrV = s.TErr+math.Abs(s.T)*(2*epsilon), s.VErr+math.Abs(s.V)*(2*epsilon)+tiny
+}
+
+// setLists joins the points of those of the first n guesses that span two pages, or have an edge in a link.
+func (b *batch) setLists(n int) {
+	joined := &b.chain.Lists[joinedList]
+	joined.T, joined.V = joined.T[:0], joined.V[:0]
+	linked := b.pageOf(&b.marks[0]).HasLinks() || b.pageOf(&b.marks[n+1]).HasLinks()
+	for k := 0; k < n+2 && (linked || b.linked); k++ {
+		m, link := &b.marks[k], &b.links[k]
+		if link.found = b.pageOf(m).InLink(m); link.found {
+			b.pageOf(m).Imply(&link.Implied, m)
+		}
+	}
+	if !linked && b.linked {
+		clear(b.links[:])
+	}
+	b.linked = linked
+	for k := range n {
+		g := &b.guesses[k]
+		if b.marks[k].Page != b.marks[k+1].Page || linked && (b.links[k].found || b.links[k+1].found) {
+			if b.links[k].found && b.isStraight(k) {
+				b.states[k].straight = true
+				continue
+			}
+			b.joinCandidates(k)
+		}
+		if uint(g.End-g.First-1) >= vector.MaxBucket {
+			b.states[k].unfit = true
+		}
 	}
 }
 
 // isStraight reports whether bucket k, which starts in a link, and the next lie on that link's line.
 func (b *batch) isStraight(k int) bool {
-	link, from, to := &b.links[k].Link, &b.marks[k], &b.marks[k+2]
-	if to.Page == from.Page {
-		return to.Next == from.Next || b.links[k+1].found && b.pageOf(from).IsOnLine(link, from, to)
+	from, to := &b.marks[k], &b.marks[k+2]
+	page, last := b.pageOf(from), b.pageOf(to)
+	if page == last && to.Next == from.Next {
+		return true
 	}
-	return b.pages[0].IsOnLine(link, from, to) && b.pages[1].IsOnLine(link, from, to)
+	if v := page.V[from.Next]; !b.links[k+1].found && page == last || v == page.V[from.Next-1] && to.Next > 0 && last.V[to.Next-1] != v {
+		return false
+	}
+	var link slice.Link
+	page.Link(&link, from.Next-1)
+	return page.IsOnLine(&link, from, to) && (page == last || last.IsOnLine(&link, from, to))
 }
 
-func (b *batch) pick(p *Part, picks []Point, edges []int, anchor Point) {
-	var l line
+func (b *batch) pick(p *Part, picks []Point, anchor Point) {
 	guessed := 0 // the guesses before this one follow from the true picks
 	for k := 0; k < len(picks); {
-		if b.states[k].straight {
+		switch state := &b.states[k]; {
+		case state.straight:
 			anchor = b.first(p, k) // areas shrink on the way to the mean, whatever the anchor
-			picks[k], k, guessed = anchor, k+1, 0
-			continue
-		}
-		if k >= guessed {
-			guessed = b.guess(k, len(picks), anchor)
-		}
-		g := &b.guesses[k]
-		guess := Point{g.T[g.Pick], g.V[g.Pick]}
-		b.setLine(&l, k, anchor)
-		served, inside := b.serves(k, &l), g.From <= g.Pick && g.Pick < g.To
-		switch {
-		case served && inside && isProved(g, &l):
-			anchor = guess
-		case served && !inside && b.openEdge(p, k, &l):
-			guessed = 0
-			continue
+		case state.unfit:
+			anchor = b.search(p, k, anchor)
 		default:
-			anchor = b.search(p, k, anchor, ahead{i: edges[k+1], j: edges[k+2]})
-			if anchor.T != guess.T {
+			if k >= guessed {
+				guessed = b.guess(k, len(picks), anchor)
+			}
+			for g := &b.guesses[k]; k+1 < guessed && g.Serves && g.Leads && !b.states[k+1].loose; g = &b.guesses[k] {
+				anchor = Point{g.PickT, g.PickV}
+				picks[k], k = anchor, k+1
+			}
+			pick, done := b.check(p, k, anchor)
+			if !done || pick.T != b.guesses[k].PickT {
 				guessed = 0
 			}
+			if !done {
+				continue
+			}
+			anchor = pick
 		}
-		picks[k] = anchor
-		k++
+		picks[k], k = anchor, k+1
 	}
 }
 
-// guess guesses picks from bucket k on, as far as the next straight one or the end. It returns the bucket after the last.
+// guess guesses picks from bucket k on, as far as the next that has no guess. It returns the bucket after the last.
 func (b *batch) guess(k, end int, anchor Point) int {
 	stop := k + 1
-	for stop < end && !b.states[stop].straight {
+	for stop < end && !b.states[stop].straight && !b.states[stop].unfit {
 		stop++
 	}
-	chain := vector.Guesses{OriginT: b.sums[k].OriginT, OriginV: b.sums[k].OriginV, AnchorT: anchor.T, AnchorV: anchor.V * vector.Scale}
-	return min(k+1+chain.Run(b.guesses[k:stop]), stop)
+	b.chain.AnchorT, b.chain.AnchorV = anchor.T, anchor.V*vector.Scale
+	return k + b.chain.Run(b.guesses[k:stop+1])
+}
+
+// check returns bucket k's pick. If done is false, it has instead given the guess more points.
+func (b *batch) check(p *Part, k int, anchor Point) (pick Point, done bool) {
+	g := &b.guesses[k]
+	l, served, leads := line{vector.Line{T: anchor.T, V: anchor.V * vector.Scale, Slope: g.Slope}, g.Doubt}, g.Serves, g.Leads
+	if b.states[k+1].loose {
+		b.loosen(&l, k)
+		served, leads = false, false
+	}
+	served = served || b.serves(k, &l)
+	t, v := b.points(g, g.First, g.End)
+	switch inside := g.From <= g.Pick && g.Pick < g.To; {
+	case served && inside && (leads || l.leadsAll(t, v, g.Pick-g.First, l.reachOf(t[0], t[len(t)-1]))):
+		return Point{g.PickT, g.PickV}, true
+	case served && !inside && b.openEdge(p, k, &l):
+		return Point{}, false
+	}
+	return b.search(p, k, anchor), true
 }
 
 // search returns bucket k's pick by the general search.
-func (b *batch) search(p *Part, k int, anchor Point, next ahead) Point {
+func (b *batch) search(p *Part, k int, anchor Point) Point {
 	s := &p.sifting
 	s.own, s.next = append(s.own[:0], share{}), append(s.next[:0], share{})
 	b.share(&s.own[0], k)
 	b.share(&s.next[0], k+1)
-	return p.pickSifted(anchor, next)
+	return p.pickSifted(anchor, ahead{i: b.edges[k+1], j: b.edges[k+2]})
 }
 
-// setLine sets l to the line of bucket k's guess. It moves the sums' origin to the anchor, as the guess did.
-func (b *batch) setLine(l *line, k int, anchor Point) {
-	g, s := &b.guesses[k], &b.sums[k]
-	l.T, l.V = anchor.T, anchor.V*vector.Scale
-	t, v := float64(l.T-s.OriginT), l.V-s.OriginV
-	runErr := s.TErr + (math.Abs(s.T)+s.N*math.Abs(t))*epsilon
-	riseErr := s.VErr + (math.Abs(s.V)+s.N*math.Abs(v))*epsilon + tiny
-	if s.loose[0].points == 0 && s.loose[1].points == 0 {
-		l.Slope, l.doubt = slopeOf(s.N, g.Run, runErr, g.Rise, riseErr)
-		return
+// loosen allows in bucket k's line for the next one's loose ends. It moves their origin to the anchor, as the guess did the sums'.
+func (b *batch) loosen(l *line, k int) {
+	g, next := &b.guesses[k], &b.guesses[k+1]
+	s := nextSums{slice.Offsets{OriginT: l.T, OriginV: l.V, N: next.N, T: g.Run, V: g.Rise}, b.loose[k+1]}
+	s.TErr, s.VErr = next.ErrT+math.Abs(g.Run)*epsilon, next.ErrV+math.Abs(g.Rise)*epsilon
+	t, v := float64(l.T-next.OriginT), l.V-next.OriginV
+	for i := range s.loose {
+		s.loose[i].t, s.loose[i].v = s.loose[i].t-t, s.loose[i].v-v
 	}
-	moved := *s
-	moved.OriginT, moved.OriginV, moved.T, moved.V, moved.TErr, moved.VErr = l.T, l.V, g.Run, g.Rise, runErr, riseErr
-	for i := range moved.loose {
-		moved.loose[i].t, moved.loose[i].v = s.loose[i].t-t, s.loose[i].v-v
-	}
-	*l = moved.line()
+	*l = s.line()
 }
 
 // serves reports whether bucket k was sifted for all of a line's slopes. Without a bound on those, the guess means nothing.
@@ -222,11 +289,5 @@ func (b *batch) serves(k int, l *line) bool {
 	case from.Page == to.Page:
 		return b.pageOf(from).Serves(from.Block, to.Block, low, high)
 	}
-	return b.pages[0].Serves(from.Block, slice.PageBlocks-1, low, high) && b.pages[1].Serves(0, to.Block, low, high)
-}
-
-// isProved reports whether lemma 1 or 2 puts a guess's pick beyond all its other points.
-func isProved(g *vector.Guess, l *line) bool {
-	reach := l.reachOf(g.T[0], g.T[len(g.T)-1])
-	return g.Top*(1-0x1p-39)-g.Second > 2.001*g.Run*l.slop(reach) || l.leadsAll(g.T, g.V, g.Pick, reach)
+	return b.pageOf(from).Serves(from.Block, slice.PageBlocks-1, low, high) && b.pageOf(to).Serves(0, to.Block, low, high)
 }

@@ -11,28 +11,17 @@ import (
 // A batch's guess has, in time order: the rivals before its bucket, the bucket's own points, and the rivals after it.
 // If one of its own beats all the others, that is the pick. If a rival wins, the guess gets what that stood for.
 
-// setCandidates gives bucket k its candidates, the points that links imply at its edges, and the rivals beyond those.
-func (b *batch) setCandidates(k int) bool {
-	g, from, to := &b.guesses[k], &b.marks[k], &b.marks[k+1]
-	if page := b.pageOf(from); from.Page == to.Page && !b.links[k].found && !b.links[k+1].found {
-		g.T, g.V = page.T[from.First:to.End], page.V[from.First:to.End]
-		g.From, g.To = from.Next-from.First, to.Next-from.First
-	} else {
-		b.joinCandidates(k)
-	}
-	return len(g.T) > 0 && len(g.T) <= vector.MaxBucket
-}
-
+// joinCandidates gives bucket k its candidates, the points that links imply at its edges, and the rivals beyond those.
 func (b *batch) joinCandidates(k int) {
 	g, state, from, to := &b.guesses[k], &b.states[k], &b.marks[k], &b.marks[k+1]
-	first, last, start := b.pageOf(from), b.pageOf(to), len(b.joined.t)
-	if !first.LinksAfter(from) {
+	first, last, start := b.pageOf(from), b.pageOf(to), b.joined()
+	if from.First < from.Next && !first.LinksAfter(from) {
 		b.add(first.T[from.First:from.Next], first.V[from.First:from.Next])
 	}
-	g.From = len(b.joined.t) - start
-	if point, known := b.links[k].atEdge(first, from, 0); known != notImplied {
-		b.addPoint(point)
-		if known == untimed {
+	g.From = b.joined()
+	if e := &b.links[k]; e.found && e.Known[1] != slice.NotImplied {
+		b.addPoint(Point{e.T[1], e.V[1]})
+		if e.Known[1] == slice.Untimed {
 			g.From, state.untimed[0] = g.From+1, true
 		}
 	}
@@ -42,43 +31,58 @@ func (b *batch) joinCandidates(k int) {
 		b.add(first.T[from.Next:], first.V[from.Next:])
 		b.add(last.T[:to.Next], last.V[:to.Next])
 	}
-	g.To = len(b.joined.t) - start
-	if point, known := b.links[k+1].atEdge(last, to, slice.Ending); known != notImplied {
-		b.addPoint(point)
-		if known == untimed {
+	g.To = b.joined()
+	if e := &b.links[k+1]; e.found && e.Known[0] != slice.NotImplied {
+		b.addPoint(Point{e.T[0], e.V[0]})
+		if e.Known[0] == slice.Untimed {
 			state.untimed[1] = true
 		} else {
 			g.To++
 		}
 	}
-	if !last.LinksBefore(to) {
+	if to.Next < to.End && !last.LinksBefore(to) {
 		b.add(last.T[to.Next:to.End], last.V[to.Next:to.End])
 	}
 	b.give(g, start)
 }
 
+// points returns some of those in a guess's list.
+func (b *batch) points(g *vector.Guess, i, j int) ([]int64, []float64) {
+	list := &b.chain.Lists[g.List]
+	return list.T[i:j], list.V[i:j]
+}
+
+// joined returns how many points the joined list has.
+func (b *batch) joined() int { return len(b.chain.Lists[joinedList].T) }
+
 func (b *batch) add(t []int64, v []float64) {
-	b.joined.t, b.joined.v = append(b.joined.t, t...), append(b.joined.v, v...)
+	list := &b.chain.Lists[joinedList]
+	list.T, list.V = append(list.T, t...), append(list.V, v...)
 }
 
 func (b *batch) addPoint(p Point) {
-	b.joined.t, b.joined.v = append(b.joined.t, p.T), append(b.joined.v, p.V)
+	list := &b.chain.Lists[joinedList]
+	list.T, list.V = append(list.T, p.T), append(list.V, p.V)
 }
 
 // give gives a guess the joined points from start on.
 func (b *batch) give(g *vector.Guess, start int) {
-	b.joined.t, b.joined.v = slices.Grow(b.joined.t, vector.GuessStep), slices.Grow(b.joined.v, vector.GuessStep)
-	g.T, g.V = b.joined.t[start:], b.joined.v[start:]
+	list := &b.chain.Lists[joinedList]
+	if n := len(list.T) + vector.GuessStep; n > cap(list.T) || n > cap(list.V) {
+		list.T, list.V = slices.Grow(list.T, vector.GuessStep), slices.Grow(list.V, vector.GuessStep)
+	}
+	g.List, g.First, g.End = joinedList, start, len(list.T)
 }
 
 // first returns the first point of bucket k, which starts in a link.
 func (b *batch) first(p *Part, k int) Point {
-	link, m := &b.links[k], &b.marks[k]
-	switch {
-	case m.Doubt == 0 && m.Rank == link.Last:
-		return Point{link.LastT, b.pageOf(m).V[m.Next]}
-	case link.Step != 0:
-		return Point{link.Time(m.Rank), link.Value(m.Rank)}
+	e, m := &b.links[k], &b.marks[k]
+	switch e.Known[1] {
+	case slice.NotImplied:
+		return Point{b.pageOf(m).T[m.Next], b.pageOf(m).V[m.Next]}
+	case slice.Timed:
+		return Point{e.T[1], e.V[1]}
+	case slice.Untimed:
 	}
 	return b.readEdge(p, k, 0)
 }
@@ -100,7 +104,7 @@ func (b *batch) openEdge(p *Part, k int, l *line) bool {
 		return !state.detailed[side] && b.openDetail(p, k, side, l)
 	}
 	point := b.readEdge(p, k, edge)
-	g.T[nearest], state.untimed[side] = point.T, false
+	b.chain.Lists[g.List].T[nearest], state.untimed[side] = point.T, false
 	g.From, g.To = min(g.From, nearest), max(g.To, nearest+1)
 	return true
 }
@@ -110,27 +114,29 @@ func (b *batch) openEdge(p *Part, k int, l *line) bool {
 func (b *batch) openDetail(p *Part, k, side int, l *line) bool {
 	g, m := &b.guesses[k], &b.marks[k+side]
 	kind, sign := slice.DetailKind(side)*slice.Ending, 1.0
-	if l.offset(Point{g.T[g.Pick], g.V[g.Pick]}) < 0 {
+	if l.offset(Point{g.PickT, g.PickV}) < 0 {
 		kind, sign = kind|slice.Below, -1
 	}
 	d, found := p.detail(b.pageOf(m), m, kind)
-	if !found || len(g.T)+len(d.T) > vector.MaxBucket {
+	if !found || g.End-g.First+len(d.T) > vector.MaxBucket {
 		return false
 	}
-	start := len(b.joined.t)
+	start := b.joined()
 	addRivals := func(from, to int, opened bool) {
-		for i := from; i < to; i++ {
-			since, offset := l.locate(Point{g.T[i], g.V[i]})
+		t, v := b.points(g, from, to)
+		for i := range t {
+			since, offset := l.locate(Point{t[i], v[i]})
 			if !opened || sign*offset*(1-2*epsilon) <= l.slop(math.Abs(since)*(1+epsilon)+1) {
-				b.addPoint(Point{g.T[i], g.V[i]})
+				b.addPoint(Point{t[i], v[i]})
 			}
 		}
 	}
-	addRivals(0, g.From, side == 0)
-	from := len(b.joined.t) - start
-	b.merge(columns{g.T[g.From:g.To], g.V[g.From:g.To]}, columns{d.T, d.V})
-	to := len(b.joined.t) - start
-	addRivals(g.To, len(g.T), side == 1)
+	addRivals(g.First, g.From, side == 0)
+	from := b.joined()
+	t, v := b.points(g, g.From, g.To)
+	b.merge(columns{t, v}, columns{d.T, d.V})
+	to := b.joined()
+	addRivals(g.To, g.End, side == 1)
 	if from == to {
 		return false
 	}

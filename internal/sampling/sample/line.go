@@ -8,12 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
-const (
-	// epsilon covers eight roundings.
-	epsilon = 0x1p-50
-	// tiny covers every underflow, even one in a slope that is then multiplied by 2^64 ns.
-	tiny = 0x1p-1000
-)
+const epsilon, tiny = vector.Epsilon, vector.Tiny
 
 // line estimates the line from the anchor through the next bucket's mean. A point's triangle is in
 // proportion to its vertical distance from that line.
@@ -23,16 +18,6 @@ const (
 type line struct {
 	vector.Line
 	doubt float64
-}
-
-// slopeOf returns rise/run and its doubt, where those are the summed offsets of n points from the anchor,
-// and are off by at most riseErr and runErr.
-func slopeOf(n, run, runErr, rise, riseErr float64) (slope, doubt float64) {
-	if run-runErr < n/2 { // the mean may not follow the anchor, so only exact arithmetic will do
-		return 0, math.Inf(1)
-	}
-	slope = rise / run
-	return slope, (riseErr+math.Abs(slope)*runErr)*(1.001/(run-runErr)) + math.Abs(slope)*epsilon
 }
 
 // offset returns how far p lies above the line.
@@ -110,7 +95,7 @@ func (m *mean) sums() (t, v slice.Estimate) {
 func (m *mean) line(anchor Point) line {
 	l := line{Line: vector.Line{T: anchor.T, V: anchor.V * vector.Scale}}
 	t, v := m.sums()
-	l.Slope, l.doubt = slopeOf(m.n, t.Sum, t.Err, v.Sum-m.n*l.V, v.Err+m.n*math.Abs(l.V)*epsilon)
+	l.Slope, l.doubt = vector.SlopeOf(m.n, t.Sum, t.Err, v.Sum-m.n*l.V, v.Err+m.n*math.Abs(l.V)*epsilon)
 	return l
 }
 

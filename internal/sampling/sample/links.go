@@ -8,63 +8,23 @@ import (
 // A sieve leaves out the points inside its links. Of those only a bucket's first and last can be its pick, so the
 // search makes those two up. docs/internals/sieve.md has the proof.
 
-// edgePoint says what a sieve knows of a bucket's first or last point.
-type edgePoint uint8
-
-const (
-	notImplied edgePoint = iota // it is not inside a link
-	implied                     // it is known
-	untimed                     // only its value is known, and it lies between a rival and the rest of its link
-)
-
-// edgeLink is the link that a mark is in, if one was found.
-type edgeLink struct {
-	slice.Link
-	found bool
-}
-
-func (link *edgeLink) set(page *slice.SievePage, m *slice.Mark) {
-	link.found = page.InLink(m)
-	if link.found {
-		page.Link(&link.Link, m.Next-1)
-	}
-}
-
-// atEdge returns the point after the mark, or with slice.Ending the one before it. If that is untimed, it returns the rival.
-func (link *edgeLink) atEdge(page *slice.SievePage, m *slice.Mark, edge slice.DetailKind) (Point, edgePoint) {
-	if !link.found {
-		return Point{}, notImplied
-	}
-	i := m.Rank
-	if edge == slice.Ending {
-		i--
-	}
-	if m.Doubt == 0 && (i <= link.First || i >= link.Last) {
-		return Point{}, notImplied
-	}
-	if link.Step != 0 {
-		return Point{link.Time(i), link.Value(i)}, implied
-	}
-	before, after := page.Around(m)
-	if edge == slice.Ending {
-		return Point{after, link.V}, untimed
-	}
-	return Point{before, link.V}, untimed
-}
-
 // gatherEdge shortlists a share's first or last point if a link implies it, and notes a cut if its time must be read.
 func (p *Part) gatherEdge(own *share, edge slice.DetailKind) {
-	c := cut{share: own, kind: edge, inLink: true}
+	c, side := cut{share: own, kind: edge, inLink: true}, 1-edge/slice.Ending
 	m := c.mark()
-	var link edgeLink
-	link.set(own.page(m.Page), m)
-	switch point, known := link.atEdge(own.page(m.Page), m, edge); known {
-	case implied:
+	page := own.page(m.Page)
+	if !page.InLink(m) {
+		return
+	}
+	var e slice.Implied
+	page.Imply(&e, m)
+	switch point := (Point{e.T[side], e.V[side]}); e.Known[side] {
+	case slice.Timed:
 		p.offerPoint(point)
-	case untimed:
+	case slice.Untimed:
 		c.rival = point
 		p.sifting.cuts = append(p.sifting.cuts, c)
-	case notImplied:
+	case slice.NotImplied:
 	}
 }
 

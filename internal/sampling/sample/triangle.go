@@ -43,7 +43,7 @@ func (tr *triangle) reset(anchor Point, next *Sum) {
 // lineOf returns the line for the anchor's value and the scaled rise.
 func (tr *triangle) lineOf(anchorV, rise float64) line {
 	run := tr.run.Float()
-	slope, doubt := slopeOf(float64(tr.n), run, math.Abs(run)*(epsilon/2), rise, math.Abs(rise)*(epsilon/2))
+	slope, doubt := vector.SlopeOf(float64(tr.n), run, math.Abs(run)*(epsilon/2), rise, math.Abs(rise)*(epsilon/2))
 	return line{vector.Line{T: tr.anchor.T, V: anchorV * vector.Scale, Slope: slope}, doubt}
 }
 
