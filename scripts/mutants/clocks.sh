@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Version 4 of the slice file: clocks, differences of higher order, and when it is written.
+# Version 4 of the slice file: clocks, polynomials, and when it is written.
 slices=./internal/format/slice
 mutant clock-checksum format/slice/clock_line.go 'size <= limit && checksumOK(b[:size], blockSeed)' 'size <= limit' \
   $slices -run '^TestEachWayOfReadingFindsADamagedClock$'

@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -11,27 +12,43 @@ import (
 func TestGuessesAreTheSameOnEveryProcessor(t *testing.T) {
 	defer Limit(AVX512)
 	r := rand.New(rand.NewPCG(1, 2))
-	for range 500 {
+	outcomes := map[[3]bool]int{}
+	for range 2000 {
+		chain := Guesses{AnchorT: -1e9, AnchorV: r.Float64() * Scale}
 		buckets, at, pace := make([]Guess, 1+r.IntN(8)), int64(0), int64(1e9)<<(r.IntN(2)*16)
+		for k := range len(chain.Slopes) / 4 {
+			steepest := func() uint32 { return math.Float32bits(float32(math.Ldexp(1/float64(pace), r.IntN(40)-8))) >> 16 }
+			binary.LittleEndian.PutUint32(chain.Slopes[4*k:], 1<<15|steepest()|steepest()<<16)
+		}
 		for k := range buckets {
 			b := &buckets[k]
+			b.List, b.Range, b.Ranges = r.IntN(len(chain.Lists)), r.IntN(SlopeRanges), 1+r.IntN(GuessRanges+2)
+			list := &chain.Lists[b.List]
+			b.First = len(list.T)
 			for range 1 + r.IntN(1<<r.IntN(11)) {
 				at += 1 + r.Int64N(pace)
-				b.T, b.V = append(b.T, at), append(b.V, float64(r.IntN(9))/10)
+				list.T, list.V = append(list.T, at), append(list.V, float64(r.IntN(9))/10)
 			}
-			b.T, b.V = append(b.T, make([]int64, GuessStep)...)[:len(b.T)], append(b.V, slices.Repeat([]float64{math.NaN()}, GuessStep)...)[:len(b.V)]
-			b.From, b.To = r.IntN(2), len(b.T)-r.IntN(2)
-			b.N, b.SumT, b.SumV = 100, 100*float64(at+1e9), r.Float64()*100*Scale
+			b.End = len(list.T)
+			b.From, b.To = b.First+r.IntN(2), b.End-r.IntN(2)
+			list.T, list.V = append(list.T, make([]int64, GuessStep)...), append(list.V, slices.Repeat([]float64{math.NaN()}, GuessStep)...)
+			b.OriginT, b.OriginV, b.N, b.SumT, b.SumV = -r.Int64N(9), r.Float64()*Scale, 100, 100*float64(at), r.NormFloat64()*50*Scale
+			b.ErrT, b.ErrV = math.Ldexp(b.SumT, -r.IntN(30)), math.Ldexp(Scale, 8-r.IntN(30))
 		}
-		chain := Guesses{OriginT: -5, AnchorT: -1e9, OriginV: 0.1 * Scale, AnchorV: r.Float64() * Scale}
 		want := slices.Clone(buckets)
 		Limit(Portable)
 		made := chain.Run(want)
+		for _, b := range want[:made] {
+			outcomes[[3]bool{b.Serves, b.Leads, math.IsInf(b.Doubt, 1)}]++
+		}
 		for _, tier := range []Tier{AVX2, AVX512} {
 			Limit(tier)
 			if got := slices.Clone(buckets); chain.Run(got) != made || !reflect.DeepEqual(got, want) {
 				t.Fatalf("tier %d: got %v, want %v", tier, got, want)
 			}
 		}
+	}
+	if len(outcomes) != 5 {
+		t.Errorf("the guesses ended in only these ways: %v", outcomes)
 	}
 }

@@ -34,7 +34,7 @@ func ranksAsm(*[RankWindow]int64, int64, int64, int64) (int, int, int) { panic("
 func rivalsAsm(*Lead, *int64, *float64, int) int                       { panic("unreachable") }
 func guessAsm(*Guesses, *Guess, int) int                               { panic("unreachable") }
 func accumulateAsm(*int64, int)                                        { panic("unreachable") }
-func accumulateBlocksAsm(*int64, int, int)                             { panic("unreachable") }
+func polynomialAsm(*float64, *int32, int, int, []float64)              { panic("unreachable") }
 
 func (*Groups) decodeAsm(*int32, int, []byte, int, int, *Packing, form) int { panic("unreachable") }
 func widenAsm([]int64, []int32, *Packing)                                   { panic("unreachable") }

@@ -26,15 +26,3 @@ func Accumulate(x []int64) {
 		x[i] += x[i-1]
 	}
 }
-
-// AccumulateTimes is Accumulate so many times over. It is quickest for a multiple of 32 numbers.
-func AccumulateTimes(x []int64, times int) {
-	const block, mostTimes = 32, 8 // the assembly's frame has room for that many totals
-	if tier != Portable && len(x) > 0 && len(x)%block == 0 && times > 1 && times <= mostTimes {
-		accumulateBlocksAsm(&x[0], len(x), times)
-		return
-	}
-	for range times {
-		Accumulate(x)
-	}
-}

@@ -46,25 +46,3 @@ func TestAccumulate(t *testing.T) {
 		}
 	}
 }
-
-func TestAccumulateTimes(t *testing.T) {
-	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
-		if r.IntN(4) > 0 {
-			n = 32 * r.IntN(12)
-		}
-		x, times := make([]int64, n, n+Lanes), r.IntN(10)
-		for i := range x {
-			x[i] = int64(r.Uint64())
-		}
-		want := slices.Clone(x)
-		for range times {
-			for i := 1; i < n; i++ {
-				want[i] += want[i-1]
-			}
-		}
-		AccumulateTimes(x, times)
-		if !slices.Equal(x, want) {
-			t.Fatalf("%d times: got %v, want %v", times, x, want)
-		}
-	})
-}

@@ -24,7 +24,7 @@ const (
 	Version = 2
 	// textVersion is that of a file with a run of text, and is otherwise the same.
 	textVersion = 3
-	// Version4 has clocks, differences of higher order and links. It needs cluster.Version7.
+	// Version4 has clocks, polynomials and links. It needs cluster.Version7.
 	Version4 = 4
 
 	headerSize = 20 // magic, version, run count, directory offset, checksum

@@ -105,7 +105,7 @@ type encoder struct {
 	column, other     column
 	integers, singles []int64
 	patches           []byte
-	differences       differences
+	polynomial        polynomial
 }
 
 func (e *encoder) appendIntegers(b []byte, x []int64) []byte {
@@ -117,8 +117,8 @@ func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
 	return e.appendValues(e.appendIntegers(b, t), v, false)
 }
 
-// appendValues may use differences of higher order if it is told so, for up to LeafLen values.
-func (e *encoder) appendValues(b []byte, v []float64, higherOrders bool) []byte {
+// appendValues may use a polynomial if it is told so, for up to LeafLen values.
+func (e *encoder) appendValues(b []byte, v []float64, mayCurve bool) []byte {
 	m := guessMode(v)
 	if m != 0 {
 		m = e.toIntegers(v, m)
@@ -128,9 +128,9 @@ func (e *encoder) appendValues(b []byte, v []float64, higherOrders bool) []byte 
 		}
 	}
 	binary := e.fitBinary(v)
-	if d := &e.differences; higherOrders && binary == 0 && d.fit(vector.Bits(v)) && d.bytes() < e.other.bytes()*7/8 {
+	if d := &e.polynomial; mayCurve && binary == 0 && d.fit(v) && d.bytes() < e.other.bytes()*7/8 {
 		if m == 0 || d.bytes() <= e.column.bytes()+len(e.patches) {
-			return d.append(append(b, 0))
+			return d.append(b)
 		}
 	}
 	if m == 0 || e.other.bytes() <= e.column.bytes()+len(e.patches) {
@@ -194,10 +194,11 @@ func (c *cursor) points(t []int64, v []float64) bool {
 func (c *cursor) values(v []float64) bool {
 	m := mode(c.b[c.at])
 	c.at, c.share = c.at+1, len(c.ahead)
-	if m == 0 && c.b[c.at] == formDifferences {
-		return c.differences(vector.Bits(v)) && c.at == c.end
-	}
-	if !c.column(vector.Bits(v), m) {
+	if m&^modePatched == 0 && c.b[c.at] == formPolynomial {
+		if !c.polynomial(v) {
+			return false
+		}
+	} else if !c.column(vector.Bits(v), m) {
 		return false
 	}
 	if m&(modeDecimal|modeNarrow) == modeDecimal|modeNarrow {

@@ -46,24 +46,18 @@ func TestCalculatedSignalsShrink(t *testing.T) {
 	}
 }
 
-func TestAnyPolynomialOfBitsComesBack(t *testing.T) {
+func TestAnyCurveComesBack(t *testing.T) {
 	used := 0
 	for seed := range uint64(2000) {
 		r := rand.New(rand.NewPCG(seed, 2))
-		var terms [maxOrder + 2]int64
-		for k := range 1 + r.IntN(len(terms)) {
-			terms[k] = int64(r.Uint64()) >> min(63, k*(8+r.IntN(8)))
-		}
-		noise, spikes := r.IntN(1+r.IntN(40)), r.Float64()*r.Float64()*r.Float64()
-		f := calculated(1+r.IntN(600), func(float64) float64 {
-			for k := range len(terms) - 1 {
-				terms[k] += terms[k+1]
-			}
-			bits := uint64(terms[0] + r.Int64N(1<<noise))
+		scale, level, pace := math.Ldexp(1, r.IntN(2)*(r.IntN(2080)-1070)), float64(r.IntN(3))*r.NormFloat64(), math.Exp(-12*r.Float64())
+		noise, spikes := r.IntN(1+r.IntN(40)), float64(r.IntN(2))*r.Float64()*r.Float64()/10
+		f := calculated(1+r.IntN(600), func(x float64) float64 {
+			bits := math.Float64bits(scale*(level+math.Sin(pace*(x-100)))) + r.Uint64N(1<<noise)
 			if r.Float64() < spikes {
-				bits = r.Uint64()
+				bits = r.Uint64() &^ (1 << 62) // finite
 			}
-			return math.Float64frombits(bits &^ (1 << 62)) // finite
+			return math.Float64frombits(bits)
 		})
 		data, old := fileOf(Version4, []field{f}), fileOf(Version, []field{f})
 		if err := checkRun(r, openRun(t, data, 0), f.t, f.v); err != nil || len(data) > len(old) {
@@ -74,11 +68,11 @@ func TestAnyPolynomialOfBitsComesBack(t *testing.T) {
 		}
 	}
 	if used < 400 {
-		t.Errorf("only %d files used differences", used)
+		t.Errorf("only %d files used polynomials", used)
 	}
 }
 
-// Charts search decimals and float32 values without decoding them, which higher orders would prevent.
+// Charts search decimals and float32 values without decoding them, which polynomials would prevent.
 func TestMeasuredSignalsKeepTheirForm(t *testing.T) {
 	ramp := calculated(5000, func(x float64) float64 { return x * x })
 	single := calculated(5000, func(x float64) float64 { return float64(float32(math.Sin(x / 1000))) })
