@@ -23,9 +23,9 @@ type narrowRow struct {
 }
 
 type narrowTable struct {
-	rows                            [narrowPoints + 1]narrowRow
-	places                          [narrowPoints]quad
-	scale, abs, shift, shrink, tiny quad
+	rows                                    [narrowPoints + 1]narrowRow
+	places                                  [narrowPoints]quad
+	scale, abs, shift, shrink, tiny, normal quad
 }
 
 var narrow = newNarrowTable()
@@ -34,6 +34,7 @@ func newNarrowTable() *narrowTable {
 	all := func(x float64) quad { return quad{x, x, x, x} }
 	bits := math.Float64frombits
 	t := &narrowTable{scale: all(Scale), abs: all(bits(math.MaxInt64)), shift: all(0x1p52), shrink: all(1 - 0x1p-39), tiny: all(0x1p-1000)}
+	t.normal = all(0x1p-1001)
 	for place := range t.places {
 		t.places[place] = all(bits(uint64(placeMask - place)))
 	}

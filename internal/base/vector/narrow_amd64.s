@@ -111,6 +111,7 @@ rank:
 	VMAXPD  Y7, Y11, Y6 // second
 	VMOVUPD Y8, 64(R11)
 
+	VMAXPD      narrowTable_normal(R15), Y8, Y8 // the key of no area is subnormal, which some processors multiply slowly
 	VFMSUB132PD narrowTable_shrink(R15), Y13, Y8
 	VCMPPD      $0x15, Y8, Y6, Y6
 	VMOVMSKPD   Y6, R12
