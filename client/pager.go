@@ -62,7 +62,7 @@ func (p *pager) run(ctx context.Context) error {
 	p.whole.Snapshot, p.whole.Start, p.whole.End = fixed.Snapshot, Nanos(p.start), Nanos(p.end)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go p.client.keepSnapshot(ctx, fixed.Snapshot, func() bool { return true })
+	go p.client.KeepSnapshot(ctx, fixed.Snapshot)
 
 	if p.sameColumns && p.takesText && p.whole.Type == "" {
 		if p.whole.Type, err = p.typeOfPages(ctx); err != nil {

@@ -202,7 +202,7 @@ paths:
         - {name: timeout, in: query, schema: {type: string, default: 5s}}
         - {name: within, in: query, description: A selector that the series must match too., schema: {type: string}}
         - {name: held, in: query, description: Also series whose last value has outlasted its point., schema: {type: boolean, default: false}}
-        - {name: after, in: query, description: "For a label's values, the last of a truncated list.", schema: {type: string}}
+        - {name: after, in: query, description: "For a label's values, the last of a truncated list. For devices, the last one as JSON.", schema: {type: string}}
         - {name: type, in: query, schema: {type: string, enum: [number, text, all], default: all}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 10000}}
       responses:
@@ -214,6 +214,48 @@ paths:
                 allOf:
                   - $ref: "#/components/schemas/Listing"
                   - {type: object, required: [series], properties: {series: {type: array, items: {$ref: "#/components/schemas/Series"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/devices:
+    get:
+      operationId: listDevices
+      summary: List the devices that have a matching series
+      parameters: *lookup
+      responses:
+        "200":
+          description: The labels of each, sorted.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Listing"
+                  - {type: object, required: [devices], properties: {devices: {type: array, items: {type: object, additionalProperties: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/schema:
+    get:
+      operationId: listSchema
+      summary: List each measurement's labels and fields
+      parameters: *lookup
+      responses:
+        "200":
+          description: One item for each _db, _rp and _measurement, of which an absent one is empty. The list is never truncated.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot, measurements]
+                properties:
+                  snapshot: {type: string}
+                  measurements:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        database: {type: string}
+                        policy: {type: string}
+                        name: {type: string}
+                        labels: {type: array, items: {type: string}}
+                        numbers: {type: array, items: {type: string}}
+                        text: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/fields:
     get:

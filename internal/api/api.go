@@ -168,6 +168,8 @@ func newServer(cfg Config) *server {
 	s.route("/api/v1/labels", "GET", reader, byStep, s.listLabels)
 	s.route("/api/v1/labels/{name}/values", "GET", reader, byStep, s.listValues)
 	s.route("/api/v1/values", "GET", reader, byStep, s.listValues)
+	s.route("/api/v1/devices", "GET", reader, byStep, s.listDevices)
+	s.route("/api/v1/schema", "GET", reader, byStep, s.listSchema)
 	s.route("/api/v1/fields", "GET", reader, byStep, s.listFields)
 	s.route("/api/v1/gateways", "GET", reader, brief, s.inJSON(s.listGateways))
 	s.route("/query", "", reader, byStep, s.joined(s.mount(cfg.InfluxQL)))

@@ -171,7 +171,13 @@ func (s *server) listDistinct(w *response, r *http.Request, key string, reduce c
 	}
 	list := slices.AppendSeq([]string{}, maps.Keys(seen))
 	slices.Sort(list)
-	text, _ := json.Marshal(map[string]any{"snapshot": found.Snapshot, key: list[:min(len(list), limit)], "truncated": more || len(list) > limit}) // strings always encode
+	s.sendListed(w, map[string]any{"snapshot": found.Snapshot, key: list[:min(len(list), limit)], "truncated": more || len(list) > limit}, found.Release)
+	return nil
+}
+
+// sendListed sends an answer that is made of strings, and then releases its listing.
+func (s *server) sendListed(w *response, answer map[string]any, release func()) {
+	text, _ := json.Marshal(answer) // strings always encode
 	w.Header().Set("Content-Type", "application/json")
 	s.send(w, newStreamSource(func(out io.Writer) {
 		for chunk := range slices.Chunk(append(text, '\n'), 128<<10) {
@@ -179,6 +185,5 @@ func (s *server) listDistinct(w *response, r *http.Request, key string, reduce c
 				return
 			}
 		}
-	}), found.Release)
-	return nil
+	}), release)
 }

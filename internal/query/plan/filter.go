@@ -46,7 +46,8 @@ func (f Filter) And(g Filter) Filter {
 	return both
 }
 
-func (f Filter) selectors() (texts []string) {
+// Selectors returns one for each alternative.
+func (f Filter) Selectors() (texts []string) {
 	for _, matchers := range f {
 		texts = append(texts, "{"+strings.Join(matchers, ",")+"}")
 	}

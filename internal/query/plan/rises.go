@@ -62,7 +62,7 @@ func (q *Statement) chooseSeries(ctx context.Context, sel *Selection, field stri
 	if err != nil {
 		return false, err
 	}
-	stored, err := parseSelectors(filter.And(OneOf([]string{field})).selectors())
+	stored, err := parseSelectors(filter.And(OneOf([]string{field})).Selectors())
 	if err != nil {
 		return false, err
 	}

@@ -31,7 +31,7 @@ func (s *Session) scope(sel Selection) (*chart.Scope, error) {
 	}
 	scope := &chart.Scope{Start: sel.Start, End: sel.End, Timeout: chart.DefaultTimeout, Client: s.client}
 	var budget selector.Budget
-	for _, text := range sel.Labels.selectors() {
+	for _, text := range sel.Labels.Selectors() {
 		if err := budget.AddSelectors(text); err != nil {
 			return nil, refuse("FROM and WHERE: %v", err)
 		}
