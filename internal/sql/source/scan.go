@@ -1,0 +1,206 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/plan"
+	"github.com/shardline/shardline/internal/sql/tree"
+)
+
+const (
+	devicesPerList = 10_000
+	devicesPerPage = 1000
+	// selectorBytes bounds those of one page, and mostMatchers each of them. Both are well within a node's limits.
+	selectorBytes = 256 << 10
+	mostMatchers  = 100
+)
+
+// Scan reads the table's rows by export, with those of one device together and in time order.
+func (t *Table) Scan(ctx context.Context, columns []int) (tree.Rows, error) {
+	return Stream(len(columns), func(out *Sink) error {
+		if t.Empty() {
+			return nil
+		}
+		s := newScan(t, columns, out)
+		if len(s.fields) == 1 {
+			return s.streamOneField(ctx)
+		}
+		defer s.page.reset(0)
+		return s.joinFields(ctx)
+	}), nil
+}
+
+// scan is one reading of a table.
+//
+// An export brings one field of all devices after another, and a row needs all fields of one device. So a scan reads pages that
+// fit its memory. It begins with the whole table, then takes fewer devices at a time, and then less of one device's time.
+type scan struct {
+	*Table
+	joiner
+	fields []int // the columns that are read
+	page   page
+	room   int // for the next page. It starts small, as the reader may want only a few rows
+}
+
+func newScan(t *Table, columns []int, out *Sink) *scan {
+	s := &scan{Table: t, fields: t.Fields(), page: page{memory: t.Snapshot.Memory}, room: max(1, t.Snapshot.PageBytes/8)}
+	if t.Required != nil {
+		s.fields = slices.DeleteFunc(s.fields, func(c int) bool { return !slices.Contains(t.Required, c) && !slices.Contains(columns, c) })
+	}
+	s.joiner = newJoiner(t, s.fields, columns, out)
+	return s
+}
+
+// export calls take with each piece of the fields that are read, until that returns false.
+func (s *scan) export(ctx context.Context, scope client.Scope, take func(client.Points) (bool, error)) (whole bool, _ error) {
+	e, err := s.Snapshot.Client.Export(ctx, scope)
+	if err != nil {
+		return false, err
+	}
+	defer e.Close()
+	for {
+		points, err := e.Next()
+		if errors.Is(err, io.EOF) {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		if s.uses[MemberOf(points.Series)] == nil {
+			continue
+		}
+		if more, err := take(points); !more || err != nil {
+			return false, err
+		}
+	}
+}
+
+func (s *scan) streamOneField(ctx context.Context) error {
+	_, err := s.export(ctx, s.Scope(s.fields), func(points client.Points) (bool, error) {
+		return true, s.join(points.Labels, []client.Points{points})
+	})
+	return err
+}
+
+func (s *scan) joinFields(ctx context.Context) error {
+	all := s.Scope(s.fields)
+	if whole, err := s.readPage(ctx, all, nil); whole || err != nil {
+		return err
+	}
+	filter := client.Filter{Selectors: all.Selectors, Start: all.Start, End: all.End, Type: all.Type, Snapshot: all.Snapshot, Limit: devicesPerList}
+	var after map[string]string
+	for width := 1; ; {
+		list, err := s.Snapshot.Client.Devices(ctx, filter, after)
+		if err != nil {
+			return err
+		}
+		if width, err = s.readDevices(ctx, list.Devices, width); err != nil || !list.Truncated {
+			return err
+		}
+		after = list.Devices[len(list.Devices)-1]
+	}
+}
+
+// readDevices begins with so many in a page, and returns how many the next page should have.
+func (s *scan) readDevices(ctx context.Context, devices []map[string]string, width int) (int, error) {
+	for len(devices) > 0 {
+		scope, wanted := s.scopeOf(devices[:min(width, len(devices))])
+		whole, err := s.readPage(ctx, scope, wanted)
+		switch n := len(wanted); {
+		case err != nil:
+			return 0, err
+		case whole:
+			devices, width = devices[n:], max(1, min(devicesPerPage, int(float64(n)*s.growth())))
+		case n > 1:
+			width = max(1, n/4)
+		default:
+			if err := s.readInWindows(ctx, scope, wanted); err != nil {
+				return 0, err
+			}
+			devices, width = devices[1:], 1
+		}
+	}
+	return width, nil
+}
+
+// readInWindows is for one device, which has just overflowed a page.
+func (s *scan) readInWindows(ctx context.Context, scope client.Scope, wanted map[series.Device]bool) error {
+	for start, whole, length := s.Start, false, 0.0; start < s.End; {
+		end := s.End
+		if !whole {
+			first, later := s.page.earlyTimes(len(s.fields))
+			end, length = later, float64(uint64(later-first))
+		} else if length *= s.growth(); length < float64(uint64(s.End-start))/2 {
+			end = start + max(1, int64(length))
+		}
+		scope.Start, scope.End = client.Nanos(start), client.Nanos(end)
+		var err error
+		if whole, err = s.readPage(ctx, scope, wanted); err != nil {
+			return err
+		}
+		if whole {
+			start = end
+		}
+	}
+	return nil
+}
+
+// growth is how many times larger than the last page the next should be, to fill two thirds of its room.
+func (s *scan) growth() float64 {
+	const most = 16
+	if s.page.bytes == 0 {
+		return most
+	}
+	return min(most, float64(s.room)*2/3/float64(s.page.bytes))
+}
+
+// scopeOf selects the first of some devices, and returns those. It may bring others too, which have further labels.
+func (s *scan) scopeOf(devices []map[string]string) (client.Scope, map[series.Device]bool) {
+	var filter plan.Filter
+	wanted, bytes, names := map[series.Device]bool{}, 0, len(s.Scope(s.fields).Selectors[0])
+	for _, labels := range devices {
+		keys := slices.Sorted(maps.Keys(labels))
+		for _, key := range s.labelNames {
+			if labels[key] == "" {
+				keys = append(keys, key)
+			}
+		}
+		var matchers []string
+		for _, key := range keys[:min(len(keys), mostMatchers)] {
+			matchers = append(matchers, plan.Match(key, "=", labels[key])[0][0])
+			bytes += len(matchers[len(matchers)-1])
+		}
+		filter, wanted[series.NewDevice(labels)] = append(filter, matchers), true
+		if bytes += names; bytes > selectorBytes {
+			break
+		}
+	}
+	return s.scope(filter, s.fields), wanted
+}
+
+// readPage adds the rows of a scope, if it fits. wanted, if not nil, are its only devices that count.
+func (s *scan) readPage(ctx context.Context, scope client.Scope, wanted map[series.Device]bool) (whole bool, err error) {
+	s.page.reset(s.room)
+	whole, err = s.export(ctx, scope, func(points client.Points) (bool, error) {
+		if device := series.NewDevice(points.Labels); wanted == nil || wanted[device] {
+			return s.page.add(device, points)
+		}
+		return true, nil
+	})
+	if !whole {
+		return false, err
+	}
+	s.room = min(2*s.room, s.Snapshot.PageBytes)
+	for _, device := range slices.Sorted(maps.Keys(s.page.devices)) {
+		fields := s.page.devices[device]
+		if err := s.join(fields[0].Labels, fields); err != nil {
+			return false, err
+		}
+	}
+	return true, s.out.Flush()
+}
