@@ -205,3 +205,8 @@ func mapBindings(bindings []Binding, f func(Expr) Expr) []Binding {
 	}
 	return out
 }
+
+// Shift returns e for a row that has so many more columns before those that it reads.
+func Shift(e Expr, by int) Expr {
+	return MapColumns(e, func(c *Column) Expr { return &Column{c.Index + by, c.Of} })
+}

@@ -89,3 +89,26 @@ type State interface {
 	// Result may be called between additions.
 	Result() (value.Value, error)
 }
+
+// Reversible is a State from which rows can leave, as a window's frame moves.
+type Reversible interface {
+	State
+	// Remove undoes the Add of those arguments, exactly. If it cannot, it returns false, and the state is of no more use.
+	Remove(args []value.Value) bool
+}
+
+// Body returns a body of a scalar function for one use.
+func (f *Function) Body() Body {
+	switch {
+	case f.NewEval != nil:
+		return f.NewEval()
+	case f.Eval != nil:
+		return f.Eval
+	}
+	return func(*value.Settings, []value.Value) (value.Value, error) { return value.Null, f.Refusal() }
+}
+
+// Refusal is the error for a row that reaches a function with no body.
+func (f *Function) Refusal() error {
+	return value.Unsupported("%s of %v, as it is used here,", f.Name, f.Params)
+}

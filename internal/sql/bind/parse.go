@@ -1,4 +1,0 @@
-package bind
-
-// Select is a query whose names are still to be resolved.
-type Select struct{}

@@ -1,0 +1,168 @@
+package exec
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/shardline/shardline/internal/sql/value"
+)
+
+// Budget is the memory that all statements of a process may hold together. It is safe for concurrent use.
+type Budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+// NewBudget makes a budget of so many bytes.
+func NewBudget(bytes int64) *Budget { return &Budget{limit: bytes} }
+
+// Take fails with OutOfMemory if so many bytes are not left.
+func (b *Budget) Take(bytes int) error {
+	if b.used.Add(int64(bytes)) <= b.limit {
+		return nil
+	}
+	b.Give(bytes)
+	return &value.Error{
+		Code:    value.OutOfMemory,
+		Message: fmt.Sprintf("out of memory: the statements that are running may hold %d MiB together", b.limit>>20),
+		Hint:    "Sort, group or join fewer rows.",
+	}
+}
+
+// Give returns what Take took.
+func (b *Budget) Give(bytes int) { b.used.Add(-int64(bytes)) }
+
+// Used is how many bytes are taken.
+func (b *Budget) Used() int64 { return b.used.Load() }
+
+const (
+	// A statement draws on the budget in steps, so that statements seldom meet there.
+	budgetStep = 32 << 10
+
+	valueBytes = int(unsafe.Sizeof(value.Value{}))
+	// rowBytes is a row's place in a list that grows.
+	rowBytes = 2 * int(unsafe.Sizeof(row{}))
+	// entryBytes is a key's place in a map.
+	entryBytes = 64
+)
+
+// account is what one node holds.
+type account struct {
+	run   *run
+	bytes int
+}
+
+func (r *run) newAccount() *account { return &account{run: r} }
+
+func (a *account) take(bytes int) error {
+	r := a.run
+	if bytes > r.spare {
+		if err := r.budget.Take(bytes + budgetStep); err != nil {
+			return err
+		}
+		r.spare += bytes + budgetStep
+	}
+	r.spare, a.bytes = r.spare-bytes, a.bytes+bytes
+	return nil
+}
+
+// close gives everything back. The account can be used again.
+func (a *account) close() {
+	r := a.run
+	if r.spare, a.bytes = r.spare+a.bytes, 0; r.spare > 2*budgetStep {
+		r.budget.Give(r.spare - budgetStep)
+		r.spare = budgetStep
+	}
+}
+
+func bytesOf(values []value.Value) (n int) {
+	for _, v := range values {
+		n += v.Bytes()
+	}
+	return n
+}
+
+// store keeps copies of rows.
+type store struct {
+	*account
+	rows []row
+	free []value.Value
+}
+
+func (s *store) add(r row) error {
+	if err := s.take(rowBytes + bytesOf(r)); err != nil {
+		return err
+	}
+	width := len(r)
+	if len(s.free) < width {
+		s.free = make([]value.Value, width*min(max(4, len(s.rows)/4), batchRows))
+	}
+	copy(s.free, r)
+	s.rows, s.free = append(s.rows, s.free[:width:width]), s.free[width:]
+	return nil
+}
+
+func (s *store) addAll(rows []row) error {
+	for _, r := range rows {
+		if err := s.add(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A batch that a node makes is bounded in rows, in values, and in the bytes that its values point to.
+const (
+	batchRows   = 512
+	batchValues = 16 << 10
+	batchBytes  = 1 << 20
+)
+
+// output collects rows into batches.
+type output struct {
+	emit   sink
+	width  int
+	values []value.Value
+	rows   []row
+	count  int
+}
+
+// next returns the room for another row, which holds any values. keep adds it to the batch.
+func (o *output) next() row {
+	end := (o.count + 1) * o.width
+	if end > len(o.values) {
+		o.values = slices.Grow(o.values, end-len(o.values))
+		o.values = o.values[:cap(o.values)]
+	}
+	return o.values[end-o.width : end]
+}
+
+func (o *output) keep() error {
+	if o.count++; o.count < batchRows && o.count*o.width < batchValues {
+		return nil
+	}
+	return o.flush()
+}
+
+func (o *output) flush() error {
+	o.rows = o.rows[:0]
+	for i := range o.count {
+		o.rows = append(o.rows, o.values[i*o.width:(i+1)*o.width])
+	}
+	o.count = 0
+	return o.emit(o.rows)
+}
+
+// fill emits what produce keeps, also if that then fails. A limit may have enough with those rows, and never see the failure.
+func (o *output) fill(emit sink, produce func() error) error {
+	o.emit, o.count = emit, 0
+	err := produce()
+	if o.count > 0 {
+		if err := o.flush(); err != nil {
+			return err
+		}
+	}
+	return err
+}

@@ -1,0 +1,152 @@
+package simplify
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/sql/tree"
+)
+
+// maxMovedSize bounds a condition that moves below a projection, where it grows by the expressions that it reads.
+const maxMovedSize = 200
+
+// pushDown returns n filtered by some conditions, with those and its own as far down as they can stand.
+// Conditions keep their order, so that one can guard the next.
+func pushDown(n tree.Node, where []tree.Expr) tree.Node {
+	n = tree.MapSubqueries(n, func(q tree.Node) tree.Node { return pushDown(q, nil) })
+	var below []tree.Expr
+	switch n := n.(type) {
+	case *tree.Filter:
+		return pushDown(n.Input, append(conjuncts(n.Where), where...))
+	case *tree.Join:
+		return pushIntoJoin(n, where)
+	case *tree.Sort:
+		below, where = where, nil
+	case *tree.Project:
+		below, where = translate(where, func(i int) tree.Expr { return n.Exprs[i] })
+	case *tree.Aggregate:
+		if len(n.Groups) > 0 {
+			below, where = translate(where, func(i int) tree.Expr { return at(n.Groups, i) })
+		}
+	case *tree.Window:
+		below, where = translate(where, among(n.Partition))
+	case *tree.Distinct:
+		below, where = translate(where, among(n.On))
+	case *tree.Expand:
+		width := len(n.Input.Types())
+		below, where = divide(where, func(e tree.Expr) bool { return readsOnly(e, 0, width) })
+	case *tree.SetOp:
+		below, where = divide(where, func(e tree.Expr) bool { return n.Kind == tree.Union && size(e) <= maxMovedSize })
+	}
+	return filtered(tree.MapInputs(n, func(in tree.Node) tree.Node { return pushDown(in, below) }), where)
+}
+
+func pushIntoJoin(j *tree.Join, where []tree.Expr) tree.Node {
+	leftWidth, width := len(j.Left.Types()), len(j.Types())
+	onLeft := func(e tree.Expr) bool { return readsOnly(e, 0, leftWidth) }
+	onRight := func(e tree.Expr) bool { return readsOnly(e, leftWidth, width) }
+	on := conjuncts(j.On)
+	var left, right []tree.Expr
+	switch j.Kind {
+	case tree.InnerJoin:
+		left, on = divide(slices.Concat(on, where), onLeft)
+		right, on = divide(on, onRight)
+		where = nil
+	case tree.LeftJoin:
+		left, where = divide(where, onLeft)
+		right, on = divide(on, onRight)
+	case tree.RightJoin:
+		right, where = divide(where, onRight)
+		left, on = divide(on, onLeft)
+	}
+	for i, e := range right {
+		right[i] = tree.Shift(e, -leftWidth)
+	}
+	return filtered(&tree.Join{Kind: j.Kind, Left: pushDown(j.Left, left), Right: pushDown(j.Right, right), On: on, Lateral: j.Lateral}, where)
+}
+
+func filtered(n tree.Node, where []tree.Expr) tree.Node {
+	if len(where) == 0 {
+		return n
+	}
+	costly, cheap := divide(where, tree.Has[*tree.Subquery])
+	return &tree.Filter{Input: n, Where: append(cheap, costly...)}
+}
+
+// conjuncts takes folded conditions apart at AND, and drops those that are true.
+func conjuncts(conditions []tree.Expr) (all []tree.Expr) {
+	for _, e := range conditions {
+		if args, ok := tree.Called(e, tree.And); ok {
+			all = append(all, conjuncts(args)...)
+		} else if v, _ := constant(e); !v.Bool() {
+			all = append(all, e)
+		}
+	}
+	return all
+}
+
+func divide(exprs []tree.Expr, test func(tree.Expr) bool) (passed, rest []tree.Expr) {
+	for _, e := range exprs {
+		if test(e) {
+			passed = append(passed, e)
+		} else {
+			rest = append(rest, e)
+		}
+	}
+	return passed, rest
+}
+
+func readsOnly(e tree.Expr, first, end int) bool {
+	return !slices.ContainsFunc(tree.ColumnsOf(e), func(i int) bool { return i < first || i >= end })
+}
+
+func at(exprs []tree.Expr, i int) tree.Expr {
+	if i < len(exprs) {
+		return exprs[i]
+	}
+	return nil
+}
+
+// among gives the columns that are themselves some of the keys.
+func among(keys []tree.Expr) func(int) tree.Expr {
+	return func(i int) tree.Expr {
+		for _, key := range keys {
+			if c, ok := key.(*tree.Column); ok && c.Index == i {
+				return c
+			}
+		}
+		return nil
+	}
+}
+
+// size counts an expression's parts. A subquery counts as too many to copy.
+func size(e tree.Expr) (n int) {
+	tree.Walk(e, func(e tree.Expr) {
+		if _, ok := e.(*tree.Subquery); ok {
+			n += maxMovedSize
+		}
+		n++
+	})
+	return n
+}
+
+// translate rewrites the conditions that can stand below a node. source gives what a column is there, or nil.
+func translate(where []tree.Expr, source func(column int) tree.Expr) (below, stay []tree.Expr) {
+	for _, e := range where {
+		grown := 0
+		moved := tree.MapColumns(e, func(c *tree.Column) tree.Expr {
+			from := source(c.Index)
+			if from == nil || grown > maxMovedSize {
+				grown = maxMovedSize + 1
+				return c
+			}
+			grown += size(from) - 1
+			return from
+		})
+		if grown == 0 || grown <= maxMovedSize && size(moved) <= maxMovedSize {
+			below = append(below, moved)
+		} else {
+			stay = append(stay, e)
+		}
+	}
+	return conjuncts(below), stay
+}
