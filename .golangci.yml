@@ -63,14 +63,17 @@ linters:
         below-sql:
           files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/sql, desc: it is a later layer}]
+        below-rules:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/rules, desc: it is a later layer}]
         below-node:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api,sql}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api,rules,sql}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/node, desc: it is a later layer}]
         below-tools:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api,sql,node}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api,rules,sql,node}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/tools, desc: it is a later layer}]
         below-sim:
-          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api,sql,node,tools}/**", "!$test", "!**/*test/*"]
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,membership,storage,query,gateway,backup,api,rules,sql,node,tools}/**", "!$test", "!**/*test/*"]
           deny: [{pkg: github.com/shardline/shardline/internal/sim, desc: it is a later layer}]
     errcheck:
       # Closing a file that was written must be checked; these never lose data.

@@ -37,6 +37,10 @@ const (
 	P75 Function = "p75"
 	P90 Function = "p90"
 	P95 Function = "p95"
+	// Stddev is that of a sample, so a lone point has none.
+	Stddev Function = "stddev"
+	// MeanAngle is the mean direction of values in degrees, from 0 up to 360. Directions that cancel have none.
+	MeanAngle Function = "mean_angle"
 )
 
 // AggregateRequest asks for functions of each series in a Scope, whose range is all time by default.
@@ -93,6 +97,8 @@ type Windows struct {
 	P75              []float64 `json:"p75,omitempty"`
 	P90              []float64 `json:"p90,omitempty"`
 	P95              []float64 `json:"p95,omitempty"`
+	Stddev           Sums      `json:"stddev,omitempty"`
+	MeanAngle        Sums      `json:"mean_angle,omitempty"`
 
 	// Text has these in place of First and Last.
 	FirstText []string `json:"first_text,omitempty"`
@@ -134,6 +140,10 @@ func (w *Windows) Column(f Function) (values []float64, times []int64) {
 		values = w.P90
 	case P95:
 		values = w.P95
+	case Stddev:
+		values = w.Stddev
+	case MeanAngle:
+		values = w.MeanAngle
 	}
 	return values, nil
 }

@@ -21,6 +21,7 @@ type commands struct {
 	Top     topCommand     `cmd:"" help:"Show the running queries, and which clients have lately cost most or been refused."`
 	Admin   adminCommand   `cmd:"" help:"Drain and remove nodes, set retention, delete points, or override a lost majority."`
 	Field   fieldCommand   `cmd:"" help:"Store or list how long fields' values hold, and their units."`
+	Rule    ruleCommand    `cmd:"" help:"Apply, list and delete rules, which raise alerts or store statistics."`
 	Token   tokenCommand   `cmd:"" help:"Make, list and revoke tokens that have a name and a scope."`
 	Audit   auditCommand   `cmd:"" help:"Show who has deleted, exported or restored points, or changed the cluster."`
 	Version versionCommand `cmd:"" help:"Print the version. --version does too."`

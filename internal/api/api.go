@@ -80,6 +80,8 @@ type Config struct {
 	Provider *accounts.Provider
 	Boards   *accounts.Boards
 	Trail    *accounts.Trail
+	// Rules is nil while the node does not run.
+	Rules Rules
 	// Gateways is nil while the node has no cluster.
 	Gateways Gateways
 	// MemoryBytes is what the write requests in progress may hold together. The default is 512 MiB.
@@ -177,6 +179,9 @@ func newServer(cfg Config) *server {
 	s.route("/api/v1/sign-in", "", anyone, brief, s.inJSON(s.signIn))
 	s.route("/api/v1/boards", "GET", reader, brief, s.inJSON(s.listBoards))
 	s.route("/api/v1/boards/{id}", "", reader, brief, s.inJSON(s.board))
+	s.route("/api/v1/alerts", "GET", reader, byStep, s.withRules(s.listAlerts))
+	s.route("/api/v1/rules", "", reader, byStep, s.withRules(s.rules))
+	s.route("/api/v1/rules/{name}", "DELETE", reader, brief, s.withRules(s.deleteRule))
 
 	s.route("/api/v1/admin/seal", "POST", admin, byStep, s.joined(s.seal))
 	s.route("/api/v1/admin/delete", "POST", admin, byStep, s.joined(s.delete))

@@ -67,7 +67,7 @@ func (s *Service) checkRoom(ctx context.Context, puts []*registry.Put) (err erro
 			continue
 		}
 		if tables[put.Space] == nil {
-			if tables[put.Space], err = s.readTable(ctx, put.Space); err != nil {
+			if tables[put.Space], err = s.Leaders.ReadTable(ctx, put.Space); err != nil {
 				return err
 			}
 		}
@@ -76,21 +76,6 @@ func (s *Service) checkRoom(ctx context.Context, puts []*registry.Put) (err erro
 		}
 	}
 	return nil
-}
-
-func (s *Service) readTable(ctx context.Context, space registry.Space) (*registry.Table, error) {
-	table := new(registry.Table)
-	for more := true; more; {
-		page, err := s.Leaders.Scan(ctx, space, table.Latest())
-		if err != nil {
-			return nil, err
-		}
-		for _, it := range page.Items {
-			table.Set(it)
-		}
-		more = page.More
-	}
-	return table, nil
 }
 
 func (a *action) restoreRegistry(ctx context.Context, puts []*registry.Put) error {

@@ -125,10 +125,10 @@ func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][
 	tables = append(slices.Clone(tables), make([][]registry.Item, registry.Spaces)...)
 	mayRevoke := tokens || slices.ContainsFunc(tables[registry.Grants], registry.Item.IsRevocation)
 	for space := range registry.Spaces {
-		if space == registry.Grants && !mayRevoke {
+		if space == registry.Grants && !mayRevoke || space == registry.Rules && len(tables[space]) == 0 && !f.Control.Topology().HasRules {
 			continue
 		}
-		own, err := f.readTable(ctx, space)
+		own, err := f.Leaders.ReadTable(ctx, space)
 		if err != nil {
 			return err
 		}

@@ -45,6 +45,8 @@ func serveFold[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope,
 			return nil, cluster.Errorf(cluster.BadRequest, "series: name at least one")
 		case plan.HasCoverage() && !q.topo.Has(cluster.Version7):
 			return nil, cluster.Errorf(cluster.BadRequest, "functions: coverage needs cluster version %d: finish the upgrade first", cluster.Version7)
+		case plan.HasAngles() && !q.topo.Has(cluster.Version7):
+			return nil, cluster.Errorf(cluster.BadRequest, "functions: mean_angle needs cluster version %d: finish the upgrade first", cluster.Version7)
 		}
 		if err := checkLinesCanBeCut(plan); err != nil {
 			return nil, err

@@ -39,6 +39,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/rules"
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -77,6 +78,9 @@ type Config struct {
 	// Getenv, if set, has the endpoint and credentials for offloading. WrapOffloadStore lets a simulation add faults.
 	Getenv           func(string) string
 	WrapOffloadStore func(store.Store) store.Store
+
+	// PostAlerts, if set, is rules.Config.Post.
+	PostAlerts func(ctx context.Context, url string, body []byte) error
 
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
@@ -125,6 +129,7 @@ type Node struct {
 	Query      *gateway.Gateway
 	Activity   *activity.Tracker
 	Backups    *backup.Service
+	Rules      *rules.Service
 
 	cfg        Config
 	opened     atomic.Bool // Host and Control are set
@@ -242,8 +247,9 @@ func Open(cfg Config) (*Node, error) {
 	n.Home = home.New(home.Config{
 		Turns: n.Turns, Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
 		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Tuning: cfg.HomeTuning, Background: n.Background,
-		Spare:   cfg.Memory.Spare,
-		Uptimes: home.Uptimes{Read: cfg.Uptime, FS: cfg.FS, Dir: cfg.path(uptimeDir)},
+		Spare:      cfg.Memory.Spare,
+		WatchRules: func(ctx context.Context, w home.Watcher) error { return n.Rules.Watch(ctx, w) },
+		Uptimes:    home.Uptimes{Read: cfg.Uptime, FS: cfg.FS, Dir: cfg.path(uptimeDir)},
 	})
 	n.Leaders = &leaders.Client{Runtime: cfg.Runtime, Control: n.Control, Router: router, Log: cfg.Log, FloorDelay: n.Home.Tuning.FloorDelay}
 	n.Leaders.Serve(router.Network())
@@ -283,6 +289,10 @@ func Open(cfg Config) (*Node, error) {
 		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare, Starting: n.Control.Starting,
 	})
 	n.Backups, n.offload = n.newBackups(peers, disk), n.newOffload(peers)
+	n.Rules = rules.New(rules.Config{
+		Runtime: cfg.Runtime, Log: cfg.Log, Metrics: cfg.Metrics, Cores: cfg.Cores, Post: cfg.PostAlerts,
+		Control: n.Control, Leaders: n.Leaders, Home: n.Home, Query: n.Query, Writer: n.Writer, Replace: n.Replace,
+	})
 	methodActivity.Handle(cfg.Net, n.serveActivity)
 	n.handleOverrides()
 	return n, nil
@@ -355,7 +365,7 @@ func (n *Node) Run(ctx context.Context) error {
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
 		endless(n.remote.Run), endless(n.offload.Run), endless(n.offload.Watch), endless(n.offload.Sweep), endless(n.Backups.Follow),
 		endless(n.checkCuts), endless(n.watchStanding), endless(n.watchSupply),
-		endless(n.watchLeaderless), endless(n.regroup),
+		endless(n.watchLeaderless), endless(n.regroup), endless(n.Rules.Run),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

@@ -87,6 +87,7 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 	t := n.Control.Topology()
 	s := report(t, n.hear(ctx, t, silences), n.survey(ctx, t, true))
 	n.addTroublesOfDead(ctx, t, s)
+	s.Problems = append(s.Problems, n.Rules.Problems(ctx)...)
 	if why := n.unplaced(ctx, t); why != "" {
 		s.Problems = append(s.Problems, why)
 	}

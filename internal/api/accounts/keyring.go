@@ -70,7 +70,9 @@ func (h *holder) compile() {
 	h.once.Do(func() {
 		grant := grantOf(h.value)
 		h.expires = grant.Expires
-		h.caller, h.err = grant.Caller()
+		if h.caller, h.err = grant.Caller(); h.err == nil {
+			h.caller.Revocation = registry.Revocation(h.value).Key
+		}
 	})
 }
 

@@ -44,11 +44,11 @@ func (m *Image) Encode() ([]byte, Group) {
 	return data, g
 }
 
-// needsVersion7 reports whether the image has wide or new slices, stale markers, spared values or records of revoked tokens.
+// needsVersion7 reports whether the image has wide or new slices, stale markers, spared values, records of revoked tokens or rules.
 func (m *Image) needsVersion7() bool {
 	hasMarkers := slices.ContainsFunc(m.Series, func(s Series) bool { return series.IsStale(s.Name.Name) })
 	hasRevocations := len(m.Registry) > int(registry.Grants) && slices.ContainsFunc(m.Registry[registry.Grants], registry.Item.IsRevocation)
-	return m.HasWideSlices() || m.HasNewSlices() || hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations
+	return m.HasWideSlices() || m.HasNewSlices() || hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations || len(m.Registry) > int(registry.Rules)
 }
 
 // HasWideSlices reports whether any file's span has several windows.

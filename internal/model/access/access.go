@@ -84,11 +84,14 @@ type Caller struct {
 	Reads, Writes, IsAdmin bool
 	Readable               *selector.Set // nil for all
 	Writable               series.Scope  // likewise
+	// Grant is nil unless it is Named. Revocation is the key of the record that revoking a named token leaves.
+	Grant      *Grant
+	Revocation string
 }
 
 // Caller compiles the grant.
 func (g *Grant) Caller() (*Caller, error) {
-	c := &Caller{Name: g.Name, Named: true, IsAdmin: g.Admin, Reads: g.Admin || len(g.Read) > 0, Writes: g.Admin || len(g.Write) > 0}
+	c := &Caller{Name: g.Name, Named: true, Grant: g, IsAdmin: g.Admin, Reads: g.Admin || len(g.Read) > 0, Writes: g.Admin || len(g.Write) > 0}
 	if g.Admin {
 		return c, nil
 	}

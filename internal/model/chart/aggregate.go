@@ -32,12 +32,14 @@ const (
 	P75
 	P90
 	P95
+	Stddev
+	MeanAngle
 	numFunctions
 )
 
 var functionNames = [numFunctions]string{
 	"count", "sum", "mean", "min", "max", "first", "last", "time_weighted_mean", "increase", "coverage",
-	"p5", "p10", "p25", "median", "p75", "p90", "p95",
+	"p5", "p10", "p25", "median", "p75", "p90", "p95", "stddev", "mean_angle",
 }
 
 func (f Function) String() string { return functionNames[f] }
@@ -58,10 +60,10 @@ type Functions uint32
 const AllFunctions Functions = 1<<TimeWeightedMean - 1
 
 // Ranks has those that go by the order of the values.
-const Ranks Functions = 1<<numFunctions - 1<<P5
+const Ranks Functions = 1<<Stddev - 1<<P5
 
 // AcrossSeries has those that can follow AggregateRequest.Each.
-const AcrossSeries = Ranks | (1<<First - 1)
+const AcrossSeries = Ranks | (1<<First - 1) | 1<<Stddev | 1<<MeanAngle
 
 // SetOf returns the set of some functions.
 func SetOf(some ...Function) (set Functions) {

@@ -17,6 +17,7 @@ type Derived struct {
 	Inputs      []Input
 	Expr, Where formula.Formula // Where may be empty
 	Hold        int64           // how long an input's value holds at most; see Holding.Hold
+	Among       []series.Device // if not nil, no other device is looked at
 }
 
 // Input is a series that a formula names. It stands for the value that holds.

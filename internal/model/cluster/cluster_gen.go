@@ -4041,8 +4041,8 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(40)
-	var zb0001Mask uint64 /* 40 bits */
+	zb0001Len := uint32(41)
+	var zb0001Mask uint64 /* 41 bits */
 	_ = zb0001Mask
 	if z.RestoredRules == nil {
 		zb0001Len--
@@ -4131,6 +4131,10 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Metadata == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
+	}
+	if z.HasRules == false {
+		zb0001Len--
+		zb0001Mask |= 0x10000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4463,6 +4467,11 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 					return
 				}
 			}
+		}
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+			// string "HasRules"
+			o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x52, 0x75, 0x6c, 0x65, 0x73)
+			o = msgp.AppendBool(o, z.HasRules)
 		}
 	}
 	return
@@ -5171,6 +5180,12 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "HasRules":
+			z.HasRules, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HasRules")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5265,6 +5280,7 @@ func (z *Topology) Msgsize() (s int) {
 	} else {
 		s += z.Metadata.Msgsize()
 	}
+	s += 9 + msgp.BoolSize
 	return
 }
 

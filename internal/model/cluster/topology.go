@@ -138,6 +138,9 @@ type Topology struct {
 
 	Metadata *Metadata `msg:",omitempty"` // nil until an operator changes it; replace it rather than change it; it needs Version7
 
+	// HasRules is set for good before the registry gets its first rule. Until then nothing looks for any. It needs Version7.
+	HasRules bool `msg:",omitempty"`
+
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }
 

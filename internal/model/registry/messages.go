@@ -23,6 +23,7 @@ const (
 	Boards
 	Changes
 	Exports
+	Rules  // it needs cluster.Version7
 	Spaces // their number
 )
 
@@ -71,7 +72,7 @@ type Leeway struct {
 
 // NewPut adds the limits of a table.
 func NewPut(space Space, changes ...Change) *Put {
-	limits := [Spaces]int64{Grants: 32 << 20, Boards: 16 << 20, Changes: 8 << 20, Exports: 8 << 20}
+	limits := [Spaces]int64{Grants: 32 << 20, Boards: 16 << 20, Changes: 8 << 20, Exports: 8 << 20, Rules: 8 << 20}
 	return &Put{Space: space, Changes: changes, Limit: limits[space], Rolls: space == Changes || space == Exports}
 }
 

@@ -121,7 +121,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 			usage := n.Space.Disk().Usage()
 			return usage.Spare() - usage.Reserve
 		},
-		Boards: accounts.NewBoards(sched.Real, n.Leaders), Gateways: &gateways{server: s, of: n},
+		Boards: accounts.NewBoards(sched.Real, n.Leaders), Rules: n.Rules, Gateways: &gateways{server: s, of: n},
 		Turns: n.Turns, Activity: n.Activity, Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
 	})
 }

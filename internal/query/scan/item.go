@@ -106,8 +106,14 @@ func (it *Item) With() (selectors []string) {
 func (it *Item) Wants() (selectors []string, exact []series.Series) {
 	selectors, exact = slices.Clone(it.selectors), slices.Clone(it.exact)
 	fields, devices := it.ownFields(), it.selectors
-	if it.derived != nil {
+	if it.derived != nil && it.derived.Among == nil {
 		devices = []string{it.derived.Devices}
+	} else if it.derived != nil {
+		for _, device := range it.derived.Among {
+			for _, name := range fields {
+				exact = append(exact, series.Series{Name: name, Device: device})
+			}
+		}
 	}
 	for i := 0; i < len(devices) && len(fields) > 0 && len(it.fields) == 0; i++ {
 		selectors = append(selectors, fieldsOf(devices[i], fields))

@@ -18,6 +18,7 @@ type cell struct {
 	beyond  bool         // a square does not fit float64
 	area    exact.Total  // twice that under the lines between each series' points, in value times nanoseconds
 	span    exact.Int128 // of those lines
+	angles  *direction   // nil until it is needed
 	rounded bool         // its Results have the sum and the mean, in place of total
 	values  bareValues
 	items   []item
@@ -38,6 +39,9 @@ func (c *cell) reset(start int64) {
 	c.total.Reset()
 	c.squares.Reset()
 	c.area.Reset()
+	if c.angles != nil {
+		c.angles.reset()
+	}
 }
 
 // order returns the order of a plan's items, the best first. It is total, so no result depends on which came first.

@@ -252,6 +252,9 @@ func (f *Folder) addTo(c *cell, t []int64, v []float64) {
 	if p.squares {
 		f.spare = c.addSquares(v, f.spare)
 	}
+	if p.angles {
+		f.spare = c.direction().add(v, f.spare)
+	}
 	if p.rises() {
 		f.spare = c.addRises(p, v, f.spare)
 	} else if p.area != "" {

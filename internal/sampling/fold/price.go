@@ -69,6 +69,9 @@ func (p *Plan) Stretch(first, last, points int64) (_ Size, work int64) {
 	if p.squares || p.area != "" {
 		nanos += 6
 	}
+	if p.angles {
+		nanos += 40
+	}
 	if p.ranked {
 		nanos += 10 * int64(1+len(p.Reducers))
 	}
@@ -113,7 +116,7 @@ func (p *Plan) CellBytes() int64 {
 			size += itemBytes - 2
 		}
 	}
-	for _, has := range []bool{p.Functions.Adds(), p.squares, p.squares, p.hasArea(), p.hasArea()} {
+	for _, has := range []bool{p.Functions.Adds(), p.squares, p.squares, p.angles, p.angles, p.hasArea(), p.hasArea()} {
 		if has {
 			size += totalBytes
 		}

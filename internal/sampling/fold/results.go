@@ -39,6 +39,8 @@ func (c *cell) result(p *Plan, i int) (one chart.Point) {
 		one.V = c.Results[chart.Max].V - c.Results[chart.Min].V
 	case Stddev:
 		one.V = c.stddev()
+	case MeanAngle:
+		one.V = c.direction().degrees(c.Count)
 	case Integral:
 		one = chart.Point{T: c.Results[chart.Last].T, V: c.integral(int64(r.Arg))}
 	case weightedMean:

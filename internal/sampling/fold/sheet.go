@@ -13,7 +13,7 @@ import (
 
 // A sheet is cells in the order of their windows. Each has, as far as the plan needs them:
 //
-//	start, as the change in the step from the one before | count | total | selected points | squares, beyond | area, span |
+//	start, as the change in the step from the one before | count | total | selected points | squares, beyond | sines, cosines | area, span |
 //	items: how many, and each one's point and count | bare values: their bytes plus 1 or 2 if the earliest zero is 0 or -0, its time
 //	from the start, and each one's key | settled: how many, and each one's point
 //
@@ -94,6 +94,9 @@ func (w *sheetWriter) cell(p *Plan, c *cell) {
 		if c.beyond {
 			w.data[len(w.data)-1] = 2 // the varint 1
 		}
+	}
+	if p.angles {
+		w.data = c.direction().north.Append(c.direction().east.Append(w.data))
 	}
 	if p.hasArea() {
 		w.data = c.area.Append(w.data)
@@ -182,6 +185,10 @@ func (r *sheetReader) mergeInto(p *Plan, c *cell) {
 	if p.squares {
 		r.addTo(&c.squares)
 		c.beyond = r.Varint() != 0 || c.beyond
+	}
+	if p.angles {
+		r.addTo(&c.direction().east)
+		r.addTo(&c.direction().north)
 	}
 	if p.hasArea() {
 		r.addTo(&c.area)

@@ -27,7 +27,8 @@ type Op string
 const (
 	Spread        Op = "spread"
 	Stddev        Op = "stddev"
-	Integral      Op = "integral" // in units of Arg nanoseconds, added over the group's series
+	MeanAngle     Op = "mean_angle" // in degrees; it needs cluster.Version7
+	Integral      Op = "integral"   // in units of Arg nanoseconds, added over the group's series
 	Median        Op = "median"
 	Percentile    Op = "percentile" // by the nearest rank
 	Mode          Op = "mode"
@@ -136,6 +137,7 @@ type Plan struct {
 
 	tests     []selector.Selector // of each operand
 	squares   bool
+	angles    bool
 	area      Op               // the Op that needs it
 	histogram bool             // of the values
 	ranked    bool             // bare values take its place
@@ -198,6 +200,8 @@ func (p *Plan) need(r Reducer) (ok bool) {
 		p.Functions |= chart.SetOf(chart.Min, chart.Max)
 	case Stddev:
 		p.Functions, p.squares = p.Functions|chart.SetOf(chart.Sum), true
+	case MeanAngle:
+		p.angles = true
 	case Durations:
 		p.histogram = true
 		return p.Previous && len(p.Reducers) == 1
@@ -231,7 +235,7 @@ func (p *Plan) Stored() bool { return len(p.Where) == 0 && p.summable() }
 
 // summable reports whether a cell has no more than a stored summary does.
 func (p *Plan) summable() bool {
-	return !p.squares && p.area == "" && !p.histogram && !p.ranked && p.kept.Op == "" && !p.Carries()
+	return !p.squares && !p.angles && p.area == "" && !p.histogram && !p.ranked && p.kept.Op == "" && !p.Carries()
 }
 
 // Carries reports whether a stretch depends on the points before it, as values hold from there. Tests of text go the same way.

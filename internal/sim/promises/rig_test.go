@@ -50,6 +50,7 @@ type rig struct {
 	lines      writeLines
 	launches   map[cluster.NodeID]*launch     // nil unless the shape has addresses
 	wrapNet    func(*sim.Machine) rpc.Network // of the processes that start from now on
+	pager      pager
 
 	shortWindows bool // so that some slice is merged or expires every few seconds
 }
@@ -165,6 +166,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
 		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1, DensePoints: 400}, SurplusDelay: requestLimit,
+		PostAlerts:       r.pager.post,
 		Uptime:           func() (string, time.Duration) { return r.boot, r.World.Now() },
 		WrapOffloadStore: func(s store.Store) store.Store { return r.stores.Wrap(m, s) },
 	}

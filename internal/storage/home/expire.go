@@ -73,6 +73,11 @@ func (r *replica) expire(unlimited context.Context) error {
 	if !retention.SpellAlike(rules, topology) {
 		return nil // it is still due
 	}
+	if topology.HasRules && len(topology.Retention) > 0 {
+		if err := r.svc.WatchRules(ctx, r.watcher()); err != nil {
+			return err
+		}
+	}
 	logged := retention.SinceReset(r.state.Rules(), topology.RetentionResets)
 	at := topology.StandbyClock()
 	if at == 0 {

@@ -21,6 +21,9 @@ func (s *Service) servePut(ctx context.Context, put *registry.Put) (*registry.Ou
 	if err == nil && put.IsByReader() {
 		err = r.checkDisks(space.Full)
 	}
+	if err == nil && put.Space == registry.Rules {
+		err = s.announceRules(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -30,6 +33,20 @@ func (s *Service) servePut(ctx context.Context, put *registry.Put) (*registry.Ou
 		return nil, err
 	}
 	return &result.Put, r.makeFinal(ctx, index)
+}
+
+// announceRules has all nodes look for rules from now on.
+func (s *Service) announceRules(ctx context.Context) error {
+	if s.Control.Topology().HasRules {
+		return nil
+	}
+	return s.Control.Edit(ctx, func(t *cluster.Topology) error {
+		if !t.Has(cluster.Version7) {
+			return cluster.Errorf(cluster.BadRequest, "rules need cluster version %d: finish the upgrade first", cluster.Version7)
+		}
+		t.HasRules = true
+		return nil
+	})
 }
 
 func (s *Service) serveScan(ctx context.Context, scan *registry.Scan) (*registry.Page, error) {

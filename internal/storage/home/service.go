@@ -53,6 +53,8 @@ type Config struct {
 	Uptimes   Uptimes
 
 	Background *pace.Budget
+	// WatchRules has a group log the present rules, whose statistics hold expiry back.
+	WatchRules func(context.Context, Watcher) error
 }
 
 // Tuning lets a simulation reach every path with little data and time. Zero fields take the defaults.

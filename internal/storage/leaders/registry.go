@@ -22,7 +22,7 @@ func (c *Client) Put(ctx context.Context, put *registry.Put) (*registry.Outcome,
 			return nil, err
 		}
 	}
-	if sb := c.Control.Topology().Standby; sb != nil && (put.Space == registry.Boards || put.Space == registry.Grants && sb.Tokens) {
+	if sb := c.Control.Topology().Standby; sb != nil && (put.Space == registry.Boards || put.Space == registry.Rules || put.Space == registry.Grants && sb.Tokens) {
 		return nil, cluster.StandbyRefusal(cluster.BadRequest)
 	}
 	put.SuitVersion(c.Control.Topology())
@@ -36,6 +36,22 @@ func (c *Client) Scan(ctx context.Context, space registry.Space, after uint64) (
 		return new(registry.Page), err
 	}
 	return route.Call(ctx, c.Router, registry.Group, ScanMethod, &registry.Scan{Space: space, After: after, Index: cut[registry.Group]})
+}
+
+// ReadTable returns a copy of one, with every Put that had ended before this call.
+func (c *Client) ReadTable(ctx context.Context, space registry.Space) (*registry.Table, error) {
+	table := new(registry.Table)
+	for more := true; more; {
+		page, err := c.Scan(ctx, space, table.Latest())
+		if err != nil {
+			return nil, err
+		}
+		for _, it := range page.Items {
+			table.Set(it)
+		}
+		more = page.More
+	}
+	return table, nil
 }
 
 // Revocations returns cluster.Topology.Revocations, as of the call or later.

@@ -31,6 +31,7 @@ func (e *Adopt) apply(s *State, _ []byte) *Result {
 	}
 	s.typeFiles(e.Files, e.Integers, true)
 	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied, Adopted: true})
+	s.markFiles(e.Files, e.By)
 	return &Result{}
 }
 

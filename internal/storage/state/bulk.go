@@ -111,6 +111,7 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	}
 	s.typeFiles(b.Files, b.Integers, false)
 	s.addFiles(b.Files, Lifetime{From: s.Applied, Added: s.Applied})
+	s.markFiles(b.Files, b.By)
 	s.credit(b.By, points)
 	receipt := b.Receipt
 	receipt.Index = s.Applied

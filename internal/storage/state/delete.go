@@ -53,6 +53,7 @@ func (e *Delete) apply(s *State, _ []byte) *Result {
 			eraser, s.LastDelete = s.newEraser(e.First, e.Last), s.Applied
 		}
 		r := s.index.byID(id)
+		s.markErasure(r, e.First, e.Last)
 		unsealed := eraser.erase(r)
 		expired, _ := slices.BinarySearch(unsealed, r.keepFrom)
 		done.AddSeries(r.name, e.Sealed[i]+int64(len(unsealed)-expired))

@@ -404,6 +404,10 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Offload)
 	case kindReplace:
 		e = new(Replace)
+	case kindWatch:
+		e = new(Watch)
+	case kindEvaluate:
+		e = new(Evaluate)
 	case kindCopy:
 		e = new(Copy)
 	default:

@@ -57,7 +57,7 @@ func (s *State) Vacancies() (vacant []uint32, leaving int) {
 			switch known := s.manifest.dormant[r.id]; {
 			case known.file == nil || known.file.shelf == nil:
 				delete(s.manifest.dormant, r.id)
-				if r.vacant() && !s.sparings.everHas(r.id) {
+				if r.vacant() && !s.sparings.everHas(r.id) && !s.isMarked(r.device) {
 					vacant = append(vacant, r.id)
 				} else {
 					leaving++
@@ -101,7 +101,8 @@ func (s *State) PlanForget(ids []uint32) (*Forget, error) {
 func (f *Forget) apply(s *State, _ []byte) *Result {
 	gone := map[*record]bool{}
 	for _, id := range f.Series {
-		if r := s.index.byID(id); r != nil && r.vacant() && !s.sparings.everHas(id) && (r.device.shelved == noSpan || f.Checked >= s.LastShelve) {
+		if r := s.index.byID(id); r != nil && r.vacant() && !s.sparings.everHas(id) && !s.isMarked(r.device) &&
+			(r.device.shelved == noSpan || f.Checked >= s.LastShelve) {
 			s.sparings.remove(id)
 			gone[r] = true
 			s.dissolveRows(r.device)

@@ -30,6 +30,9 @@ func (all *tables) stored() (items [][]registry.Item) {
 	if !slices.ContainsFunc(items, func(some []registry.Item) bool { return len(some) > 0 }) {
 		return nil
 	}
+	if len(items[registry.Rules]) == 0 { // release 0.6.1 knows no such table
+		return items[:registry.Rules]
+	}
 	return items
 }
 

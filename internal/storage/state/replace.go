@@ -75,6 +75,7 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 	s.receipts.add(&Receipt{ID: e.ID, Index: s.Applied})
 	s.typeFiles(e.Files, e.Integers, false)
 	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide
+	s.markFiles(e.Files, Writer{})
 	return &Result{}
 }
 
@@ -85,6 +86,7 @@ func (s *State) eraseSpans(spans []Replaced) {
 			if eraser == nil || eraser.first != span.First || eraser.last != span.Last {
 				eraser, s.LastDelete = s.newEraser(span.First, span.Last), s.Applied
 			}
+			s.markErasure(r, span.First, span.Last)
 			eraser.erase(r)
 		}
 	}

@@ -110,7 +110,7 @@ func (s *State) retain(e *Retain, mayRelax bool) *Result {
 	common, erasers, freed := s.rules.common(old), map[int64]*eraser{}, s.newFreeing()
 	for r := range s.eachSeries {
 		r.rule = s.rules.placeOf(r, common)
-		switch from, open := s.rules.keepFrom(r.rule), s.rules.openFrom(r.rule); {
+		switch from, open := s.heldBack(r, s.rules.keepFrom(r.rule)), s.rules.openFrom(r.rule); {
 		case from > r.keepFrom:
 			if s.SparesSince == 0 {
 				freed.add(r, r.keepFrom, from)

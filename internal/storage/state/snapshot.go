@@ -47,6 +47,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 	}
 	header.Spans, header.Transfers = s.storedSpans(), s.storedTransfers()
 	header.Registry, header.Bars = s.registry.stored(), s.storedBars()
+	header.Watches = s.watches.stored()
 	s.strings.storeIn(&header)
 	if take == nil {
 		take = func(data []byte) []byte { return data }
@@ -198,6 +199,7 @@ func (s *State) decode(data []byte) error {
 	}
 	s.restoreRules(header.Rules, header.Eras)
 	s.restoreBars(header.Bars)
+	s.watches = watchesOf(header.Watches)
 	s.countRetired()
 	return nil
 }

@@ -47,6 +47,7 @@ type State struct {
 	deletions    deletions
 	deleteIDs    deleteIDs
 	registry     tables
+	watches      watches
 	restoring    []Restoring     // by epoch, latest first
 	splits       []cluster.Split // its birth, if it is a child, and then its own children
 	origin       *Origin
@@ -96,7 +97,7 @@ func (s *State) reset() {
 	s.eras, s.entombed, s.bars, s.deletions = nil, nil, nil, deletions{}
 	s.deleteIDs, s.restoring, s.registry = deleteIDs{}, nil, tables{}
 	s.splits, s.origin, s.retypings, s.sparings = nil, nil, nil, sparings{}
-	s.transfers, s.strings = transfers{}, unsealedStrings{}
+	s.transfers, s.strings, s.watches = transfers{}, unsealedStrings{}, watches{}
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
 	s.audited.Forget()

@@ -91,7 +91,7 @@ type Cutoff struct {
 type Era struct {
 	Until    uint64
 	Rules    []Rule
-	Stricter []OwnCutoff // by series; only an Expire leaves any
+	Stricter []OwnCutoff // by series; an Expire leaves some, and so do statistics that hold a cut-off back
 }
 
 // OwnCutoff is a series' cut-off time, where that is not its rule's.
@@ -196,6 +196,7 @@ type storedState struct {
 	BuriedStrings []string          `msg:",omitempty"`
 	Bars          []Barred          `msg:",omitempty"`
 	Sparings      []Sparing         `msg:",omitempty"` // by series, and then by index
+	Watches       *storedWatches    `msg:",omitempty"`
 
 	Others  []storedOther   `msg:",omitempty"`
 	Shelved []storedShelved `msg:",omitempty"`

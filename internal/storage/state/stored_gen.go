@@ -3086,8 +3086,8 @@ func (z storedSpan) Msgsize() (s int) {
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(30)
-	var zb0001Mask uint32 /* 30 bits */
+	zb0001Len := uint32(31)
+	var zb0001Mask uint32 /* 31 bits */
 	_ = zb0001Mask
 	if z.Registry == nil {
 		zb0001Len--
@@ -3125,17 +3125,21 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.Others == nil {
+	if z.Watches == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Shelved == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Spans == nil {
+	if z.Shelved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
+	}
+	if z.Spans == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3434,6 +3438,19 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+			// string "Watches"
+			o = append(o, 0xa7, 0x57, 0x61, 0x74, 0x63, 0x68, 0x65, 0x73)
+			if z.Watches == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Watches.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Watches")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "Others"
 			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
@@ -3445,7 +3462,7 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Shelved"
 			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
@@ -3457,7 +3474,7 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Spans"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
@@ -4179,6 +4196,23 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Watches":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Watches = nil
+			} else {
+				if z.Watches == nil {
+					z.Watches = new(storedWatches)
+				}
+				bts, err = z.Watches.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Watches")
+					return
+				}
+			}
 		case "Others":
 			var zb0032 uint32
 			zb0032, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -4381,6 +4415,12 @@ func (z *storedState) Msgsize() (s int) {
 	s += 9 + msgp.ArrayHeaderSize
 	for za0025 := range z.Sparings {
 		s += z.Sparings[za0025].Msgsize()
+	}
+	s += 8
+	if z.Watches == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Watches.Msgsize()
 	}
 	s += 7 + msgp.ArrayHeaderSize
 	for za0026 := range z.Others {

@@ -190,6 +190,8 @@ func (e *Settle) apply(s *State, _ []byte) *Result {
 		t.Until, t.Deletes = s.Applied, nil
 	}
 	s.Round, s.Halted, s.RoundsEnded = 0, false, e.Ended
+	s.regroupWatches(func(device string) bool { return e.Homes.Of(device) == s.group },
+		func(device string) bool { return t != nil && t.Round.Before.Of(device) != s.group })
 	s.transfers.placed = e.Homes.Placed
 	s.enterGeneration(e.Homes.Generation())
 	s.forgetTransits()

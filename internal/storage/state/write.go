@@ -125,6 +125,9 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if brought != nil {
 		s.keepStrings(brought, sv.receipt)
 	}
+	if s.HeadPoints > before {
+		s.markWrite(w.By)
+	}
 	if w.By.Epoch != 0 && !s.restoresMarkers() {
 		s.credit(w.By, s.HeadPoints-before)
 	}

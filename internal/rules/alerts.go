@@ -1,0 +1,259 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// alerting is the live part of an alert's round.
+type alerting struct {
+	*round
+	was map[series.Device]rule.Holding
+	// recent has the devices with changed points in the live span, and older those with marks before it.
+	recent, older map[series.Device]bool
+	deadline      time.Duration // of the search for when conditions began
+}
+
+// liveAlerts finds out which alerts are open at the horizon. It goes on from what the last round left, so that it reads only new points.
+func (r *round) liveAlerts(ctx context.Context) error {
+	devices, err := r.group.State.WatchedDevices(r.Name)
+	if err != nil {
+		return err
+	}
+	a := &alerting{round: r, was: map[series.Device]rule.Holding{}, recent: map[series.Device]bool{}, older: map[series.Device]bool{}}
+	a.deadline, r.report.LiveFrom = r.Runtime.Now()+roundTime, r.liveFrom
+	due := min(r.watch.Due, r.horizon-1)
+	from := make(map[series.Device]int64, len(devices))
+	for _, device := range devices {
+		from[device] = due
+	}
+	include := func(device series.Device, t int64) {
+		old, listed := from[device]
+		if !listed { // it has lost all its points
+			devices, old = append(devices, device), due
+		}
+		from[device] = min(old, t)
+	}
+	for _, h := range r.watch.Holdings {
+		a.was[h.Device] = h
+		include(h.Device, due)
+	}
+	for _, m := range r.watch.Taken {
+		if m.Span.To > r.liveFrom {
+			a.recent[m.Device] = true
+			include(m.Device, max(m.Span.From, r.liveFrom))
+		}
+		a.older[m.Device] = a.older[m.Device] || m.Span.From < r.liveFrom
+	}
+	for _, m := range r.watch.Backlog {
+		a.older[m.Device] = true
+	}
+	marks := make([]rule.Mark, len(devices))
+	for i, device := range devices {
+		marks[i] = rule.Mark{Device: device, Span: rule.Span{From: from[device], To: r.horizon}}
+	}
+	slices.SortStableFunc(marks, func(a, b rule.Mark) int { return cmp.Compare(b.Span.From, a.Span.From) })
+	return r.inBatches(ctx, r.alerting, marks, a.evaluate)
+}
+
+// finding is when a condition holds on one device, from just before the span of its job on.
+type finding struct {
+	job
+	spans []rule.Span
+	// The first of those may have begun before that. It is then cut short if it is partial, and known if the last round had its start.
+	partial, known bool
+}
+
+func (a *alerting) evaluate(ctx context.Context, batch []job) error {
+	from := hull(batch).From - 1
+	found, err := a.holds(ctx, batch, rule.Span{From: from, To: a.horizon})
+	if err != nil {
+		return err
+	}
+	findings := make([]finding, len(batch))
+	for i, j := range batch {
+		f, was := &findings[i], a.was[j.device]
+		f.job, f.spans = j, slices.DeleteFunc(found[j.device], func(s rule.Span) bool { return s.To < j.From })
+		switch {
+		case len(f.spans) == 0 || f.spans[0].From >= j.From:
+		case a.Alert.IsSilence() || f.spans[0].From > from:
+			f.known = was.Open && was.Since == f.spans[0].From
+		case was.Device != "" && !was.Stale && was.Since <= from:
+			f.spans[0].From, f.partial, f.known = was.Since, was.Partial, was.Open
+		default:
+			f.partial = true
+		}
+	}
+	if err := a.findStarts(ctx, findings); err != nil {
+		return err
+	}
+	var results []result
+	for i := range findings {
+		if res, mayDiffer := a.conclude(&findings[i]); mayDiffer {
+			results = append(results, res)
+		}
+	}
+	return a.record(ctx, results)
+}
+
+// findStarts looks back, in ever longer steps, for the starts of the spans that are partial. Past the deadline it is content
+// to know which were episodes already, and a later round goes on from there.
+func (a *alerting) findStarts(ctx context.Context, findings []finding) error {
+	for {
+		var batch []*finding
+		for i := range findings {
+			f := &findings[i]
+			if !f.partial || a.isEpisode(rule.Span{From: f.spans[0].From, To: f.From}) && a.Runtime.Now() > a.deadline {
+				continue
+			}
+			if len(batch) == 0 || f.spans[0].From == batch[0].spans[0].From {
+				batch = append(batch, f)
+			}
+		}
+		if len(batch) == 0 {
+			return nil
+		}
+		jobs, to := make([]job, len(batch)), batch[0].spans[0].From
+		for i, f := range batch {
+			jobs[i] = f.job
+		}
+		step := max(int64(min(uint64(a.horizon-to), math.MaxInt64)), int64(time.Minute), a.Alert.For)
+		within := rule.Span{From: rule.Shift(to, -step), To: to}
+		found, err := a.holds(ctx, jobs, within)
+		if err != nil {
+			return err
+		}
+		for _, f := range batch {
+			if own := found[f.device]; len(own) > 0 && own[len(own)-1].To == to {
+				f.spans[0].From, f.known = own[len(own)-1].From, false
+			}
+			f.partial = f.spans[0].From == within.From && within.From > math.MinInt64
+		}
+	}
+}
+
+// conclude reports a device's alert, and returns its episodes unless the stored ones are surely right.
+func (a *alerting) conclude(f *finding) (res result, mayDiffer bool) {
+	was, now := a.was[f.device], rule.Holding{}
+	if n := len(f.spans) - 1; n >= 0 && f.spans[n].To == a.horizon {
+		now = rule.Holding{Device: f.device, Since: f.spans[n].From, Open: a.isEpisode(f.spans[n]), Partial: n == 0 && f.partial}
+		if a.Alert.IsSilence() && !now.Open { // its points tell when it began
+			now = rule.Holding{}
+		}
+	}
+	a.reportHolding(was, now, f.spans)
+
+	// A span that began earlier may only now have become an episode, or have ceased to be one.
+	res.source = f.job
+	goesOn := len(f.spans) > 0 && f.spans[0].From < f.From
+	if goesOn && !f.partial && (a.inDoubt || a.isEpisode(f.spans[0]) != f.known || a.recent[f.device] && !f.known) {
+		res.source.From = f.spans[0].From
+	}
+	res.points = a.transitions(f.spans, res.source.Span)
+	isExplained := goesOn && a.isEpisode(f.spans[0]) || a.older[f.device] || len(res.points) > 0 && res.points[0].T == f.From
+	if was.Open && was.Since < res.source.From && !isExplained { // it has ended by no change of points, as when they expire
+		res.points = slices.Insert(res.points, 0, chart.Point{T: f.From})
+	}
+	if len(res.points) == 0 && !a.recent[f.device] && !a.inDoubt && res.source.From == f.From {
+		return res, false
+	}
+	var err error
+	res.series, err = episodesOf(a.Name, f.device)
+	return res, err == nil
+}
+
+// reportHolding adds what has changed of a device's alert to the round's report.
+func (r *round) reportHolding(was, now rule.Holding, all []rule.Span) {
+	switch {
+	case was == now:
+	case now.Device == "":
+		r.report.Released = append(r.report.Released, was.Device)
+	default:
+		r.report.Holdings = append(r.report.Holdings, now)
+	}
+	if was.Open && !now.Open && r.Notify != "" {
+		end := r.horizon
+		if len(all) > 0 {
+			end = all[0].To
+		}
+		r.report.Ended = append(r.report.Ended, rule.Ended{Device: was.Device, Span: rule.Span{From: was.Since, To: end}})
+	}
+}
+
+// changedAlerts corrects the episodes around changed points. A point's value holds until the next, so the time up to that joins the backlog.
+func (r *round) changedAlerts(ctx context.Context, batch []job) error {
+	if err := r.olderAlerts(ctx, batch); err != nil || r.Alert.IsSilence() {
+		return err
+	}
+	next, err := r.ends(ctx, seriesOf(batch), rule.Span{From: hull(batch).To, To: r.horizon}, chart.First)
+	if err != nil {
+		return err
+	}
+	for _, j := range batch {
+		held := rule.Span{From: j.To, To: j.To}
+		for _, name := range j.names {
+			t, has := next[series.Series{Name: name, Device: j.device}]
+			if !has {
+				t = r.horizon
+			}
+			held.To = max(held.To, t)
+		}
+		if !held.Empty() {
+			r.report.Added = append(r.report.Added, rule.Mark{Device: j.device, Span: held})
+		}
+	}
+	return nil
+}
+
+// olderAlerts stores the episodes that a batch's spans bear on. Whether a time is in one depends on those as far away as the alert's For.
+func (r *round) olderAlerts(ctx context.Context, batch []job) error {
+	reach := r.Alert.For
+	if r.Alert.IsSilence() { // those come whole
+		reach = 0
+	}
+	widen := func(s rule.Span, by int64) rule.Span {
+		return rule.Span{From: rule.Shift(s.From, -by), To: min(rule.Shift(s.To, by+1), r.horizon)}
+	}
+	found, err := r.holds(ctx, batch, widen(hull(batch), 2*reach+1))
+	if err != nil {
+		return err
+	}
+	var results []result
+	for _, j := range batch {
+		changed := widen(j.Span, 1)
+		j.Span = widen(j.Span, reach)
+		for _, s := range found[j.device] {
+			if r.Alert.IsSilence() && !s.Meet(changed).Empty() {
+				j.Span = j.Hull(widen(s, 0))
+			}
+		}
+		if name, err := episodesOf(r.Name, j.device); err == nil {
+			results = append(results, result{name, j, r.transitions(found[j.device], j.Span)})
+		}
+	}
+	return r.record(ctx, results)
+}
+
+// closeAlerts ends those of a rule that has been deleted.
+func (r *round) closeAlerts(ctx context.Context) error {
+	var results []result
+	for _, h := range r.watch.Holdings {
+		if name, err := episodesOf(r.Name, h.Device); h.Open && err == nil {
+			results = append(results, result{series: name, points: []chart.Point{{T: r.horizon}}})
+		}
+	}
+	if _, err := r.insert(ctx, results); err != nil {
+		return err
+	}
+	for _, h := range r.watch.Holdings {
+		r.reportHolding(h, rule.Holding{}, nil)
+	}
+	return nil
+}

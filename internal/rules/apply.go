@@ -1,0 +1,237 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/shardline/shardline/internal/api/accounts"
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// Apply stores all rules of a file, or none.
+func (s *Service) Apply(ctx context.Context, req *rule.Application) ([]rule.Applied, error) {
+	caller, err := access.From(ctx)
+	if err != nil {
+		return nil, err
+	}
+	drafts, err := parseFile(req.File)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		c, err := s.readCatalog(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if t := s.Control.Topology(); !t.Has(cluster.Version7) {
+			return nil, cluster.Errorf(cluster.BadRequest, "rules need cluster version %d: finish the upgrade first", cluster.Version7)
+		}
+		programs, results, err := s.admit(ctx, c, caller, drafts)
+		if err != nil {
+			return nil, err
+		}
+		if req.DryRun {
+			return results, s.try(ctx, programs, results)
+		}
+		var changed []rule.Rule
+		for _, p := range programs {
+			changed = append(changed, p.Rule)
+		}
+		if clash, err := s.save(ctx, c, changed); err != nil || !clash {
+			s.wake.Notify()
+			return results, err
+		}
+	}
+}
+
+// Delete ends a rule. What it has stored stays.
+func (s *Service) Delete(ctx context.Context, name string) error {
+	caller, err := access.From(ctx)
+	if err != nil {
+		return err
+	}
+	for {
+		c, err := s.readCatalog(ctx)
+		if err != nil {
+			return err
+		}
+		p := c.named(name)
+		if p == nil || p.Deleted || !mayKnow(caller, p) {
+			return fmt.Errorf("%w: no rule is named %.100q", accounts.ErrMissing, name)
+		}
+		if !mayChange(caller, p) {
+			return fmt.Errorf("%w: only an admin or its owner may delete %s", accounts.ErrForbidden, name)
+		}
+		ended := p.Rule
+		ended.Deleted, ended.Changed, ended.Wrote = true, s.Runtime.Wall().UnixNano(), claims(p)
+		if clash, err := s.save(ctx, c, []rule.Rule{ended}); err != nil || !clash {
+			s.wake.Notify()
+			return err
+		}
+	}
+}
+
+func mayChange(c *access.Caller, p *program) bool {
+	return c.IsAdmin || c.Name == p.Owner.Name && !p.Owner.Admin
+}
+
+func mayKnow(c *access.Caller, p *program) bool { return c.Readable == nil || mayChange(c, p) }
+
+// grantOf returns a caller's scope in the form that is stored.
+func grantOf(c *access.Caller) access.Grant {
+	if c.Grant != nil {
+		return *c.Grant
+	}
+	g := access.Grant{Name: c.Name, Admin: c.IsAdmin, Read: []string{chart.EverySeries}}
+	if c.Writes {
+		g.Write = g.Read
+	}
+	return g
+}
+
+// claims returns all statistics that rules of one name have stored.
+func claims(p *program) []rule.Store {
+	if p == nil {
+		return nil
+	}
+	if p.Store == nil || isAmong(p.Store, p.Wrote) {
+		return p.Wrote
+	}
+	return append(slices.Clip(p.Wrote), *p.Store)
+}
+
+func isAmong(s *rule.Store, others []rule.Store) bool {
+	return slices.ContainsFunc(others, func(other rule.Store) bool { return reflect.DeepEqual(*s, other) })
+}
+
+// admit checks the rules of a file against the caller's scope, the cluster's other rules, and its points.
+func (s *Service) admit(ctx context.Context, c *catalog, caller *access.Caller, drafts []draft) (programs []*program, results []rule.Applied, _ error) {
+	others := slices.DeleteFunc(slices.Clone(c.programs), func(p *program) bool {
+		return p.Deleted || slices.ContainsFunc(drafts, func(d draft) bool { return d.Name == p.Name })
+	})
+	for _, d := range drafts {
+		old := c.named(d.Name)
+		switch {
+		case d.Notify != "" && !caller.IsAdmin:
+			return nil, nil, fmt.Errorf("line %d: %w: only an admin may set notify", d.notifyLine, accounts.ErrForbidden)
+		case old != nil && !mayChange(caller, old) && (!old.Deleted || len(old.Wrote) > 0):
+			return nil, nil, fmt.Errorf("line %d: %w: another's rule is named %s", d.line, accounts.ErrForbidden, d.Name)
+		case len(others) == maxRules:
+			return nil, nil, refuse(d.line, "a cluster may have %d rules", maxRules)
+		}
+		r, change := s.succeed(old, d.Rule, caller)
+		p := compile(&r, s.Control.Topology().Metadata)
+		if p.err != nil {
+			return nil, nil, refuse(d.line, "%s, with the token's scope: %.300v", p.Name, p.err)
+		}
+		if p.Store != nil {
+			if err := s.admitStatistics(ctx, p, d.line, claims(old), others); err != nil {
+				return nil, nil, err
+			}
+		}
+		programs, others, results = append(programs, p), append(others, p), append(results, rule.Applied{Name: p.Name, Change: change})
+	}
+	return programs, results, nil
+}
+
+// succeed completes a rule that takes the place of any old one. If it means the same, it goes on where that was.
+func (s *Service) succeed(old *program, r rule.Rule, caller *access.Caller) (_ rule.Rule, change string) {
+	r.Owner, r.Revocation, r.Changed, r.Wrote = grantOf(caller), caller.Revocation, s.Runtime.Wall().UnixNano(), claims(old)
+	if old == nil || old.Deleted {
+		return r, "created"
+	}
+	if reflect.DeepEqual(old.Alert, r.Alert) && reflect.DeepEqual(old.Store, r.Store) {
+		if r.Changed = old.Changed; old.Notify == r.Notify && old.Owner.Name == r.Owner.Name && old.Revocation == r.Revocation {
+			return r, "unchanged"
+		}
+	}
+	return r, "replaced"
+}
+
+func (s *Service) admitStatistics(ctx context.Context, p *program, line int, claimed []rule.Store, others []*program) error {
+	written, err := outputs(p.Store, p.reads)
+	if err != nil {
+		return refuse(line, "%s: %.300v", p.Name, err)
+	}
+	if writable, _ := selector.NewSet(p.Owner.Write); !p.Owner.Admin && !writable.HasAll() && !writable.Covers(written) {
+		return fmt.Errorf("line %d: %w: %s would write %.300s, which is outside the token's write scope", line, accounts.ErrForbidden, p.Name, written)
+	}
+	if feeds(p.Store.Into, p.Store.Measurement, others, map[string]bool{}) {
+		return refuse(line, "%s would feed on its own output, as other rules work %s out from %s", p.Name, p.Store.Measurement, p.Store.Into)
+	}
+	for _, other := range others {
+		if other.Store == nil || other.Store.Into != p.Store.Into {
+			continue
+		}
+		if theirs, _ := outputs(other.Store, other.reads); p.Store.Aggregation().Functions&other.Store.Aggregation().Functions != 0 && mayOverlap(written, theirs) {
+			return refuse(line, "%s would overwrite the points of another rule in %s", p.Name, p.Store.Into)
+		}
+	}
+	if isAmong(p.Store, claimed) {
+		return nil
+	}
+	foreign, found, err := s.findForeign(ctx, p.Store, written, claimed)
+	if found {
+		return refuse(line, "%s would overwrite the points of %.300v: choose another measurement for into, or delete those first", p.Name, foreign)
+	}
+	return err
+}
+
+// feeds reports whether rules lead from one measurement to another.
+func feeds(from, to string, programs []*program, seen map[string]bool) bool {
+	if from == to || seen[from] {
+		return from == to
+	}
+	seen[from] = true
+	return slices.ContainsFunc(programs, func(p *program) bool {
+		return p.Store != nil && p.Store.Measurement == from && feeds(p.Store.Into, to, programs, seen)
+	})
+}
+
+func mayOverlap(some, others []string) bool {
+	partsOf := func(texts []string) (all []selector.Part) {
+		for _, text := range texts {
+			parts, _ := selector.RuleParts(text)
+			all = append(all, parts...)
+		}
+		return all
+	}
+	return selector.MayOverlap(partsOf(some), partsOf(others))
+}
+
+// findForeign looks for a series that some statistics would write, and that no earlier rule of their name has.
+func (s *Service) findForeign(ctx context.Context, store *rule.Store, written []string, claimed []rule.Store) (foreign series.Series, found bool, _ error) {
+	scope := chart.Scope{Selectors: written, Start: math.MinInt64, End: math.MaxInt64}
+	err := s.eachPage(access.With(ctx, access.Unlimited), scope, func(page []series.Series) (more bool, _ error) {
+		for _, foreign = range page {
+			found = writes(store, foreign) && !slices.ContainsFunc(claimed, func(own rule.Store) bool { return writes(&own, foreign) })
+			if found {
+				break
+			}
+		}
+		return !found, nil
+	})
+	return foreign, found, err
+}
+
+// eachPage lists the series of a scope.
+func (s *Service) eachPage(ctx context.Context, scope chart.Scope, take func([]series.Series) (more bool, _ error)) error {
+	for scope.Timeout = chart.MaxTimeout; ; {
+		_, page, err := s.Query.Series(ctx, &scope, batchSeries)
+		if err != nil || len(page) == 0 {
+			return err
+		}
+		scope.After = &chart.Place{Series: page[len(page)-1]}
+		if more, err := take(page); !more || err != nil || len(page) < batchSeries {
+			return err
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/model/rule"
+)
+
+// serialKey names no rule. Each change of the table replaces its value, so that one which was checked against an older table clashes.
+const serialKey = "/serial"
+
+// catalog is the registry's rules at some version. It never changes.
+type catalog struct {
+	version, digest uint64
+	serial          uint64 // the version of serialKey
+	// What else its programs depend on.
+	metadata, revocations uint64
+	revoked               map[string]bool
+
+	programs []*program // by name
+}
+
+func (c *catalog) named(name string) *program {
+	if i, found := slices.BinarySearchFunc(c.programs, name, func(p *program, name string) int { return cmp.Compare(p.Name, name) }); found {
+		return c.programs[i]
+	}
+	return nil
+}
+
+// obstacle returns why a rule may not run at some time, or nil.
+func (c *catalog) obstacle(p *program, now time.Time) error {
+	switch {
+	case c.revoked[p.Revocation]:
+		return fmt.Errorf("the token %s was revoked: apply the rule again", p.Owner.Name)
+	case !p.Owner.Expires.IsZero() && !now.Before(p.Owner.Expires):
+		return fmt.Errorf("the token %s has expired: apply the rule again", p.Owner.Name)
+	}
+	return p.err
+}
+
+// readCatalog returns one that has every change which had ended before the call.
+func (s *Service) readCatalog(ctx context.Context) (*catalog, error) {
+	if _, err := s.Control.ReadCut(ctx); err != nil { // brings the latest topology
+		return nil, err
+	}
+	t, known := s.Control.Topology(), s.catalog.Load()
+	if !t.HasRules {
+		return new(catalog), nil
+	}
+	if known != nil && known.metadata == t.Metadata.RevisionNumber() && known.revocations == t.Revocations {
+		if page, err := s.Leaders.Scan(ctx, registry.Rules, known.version); err != nil || len(page.Items) == 0 && page.Digest == known.digest {
+			return known, err
+		}
+	}
+	table, err := s.Leaders.ReadTable(ctx, registry.Rules)
+	if err != nil {
+		return nil, err
+	}
+	c := &catalog{
+		version: table.Latest(), digest: table.Digest(), serial: table.Get(serialKey).Version,
+		metadata: t.Metadata.RevisionNumber(), revocations: t.Revocations,
+	}
+	for _, it := range table.Items() {
+		if it.Key == serialKey || len(it.Value) == 0 {
+			continue
+		}
+		var r rule.Rule
+		if err := json.Unmarshal(it.Value, &r); err != nil {
+			return nil, fmt.Errorf("the rule %s cannot be read: %w", it.Key, err)
+		}
+		c.programs = append(c.programs, compile(&r, t.Metadata))
+	}
+	slices.SortFunc(c.programs, func(a, b *program) int { return cmp.Compare(a.Name, b.Name) })
+	if c.revoked, err = s.findRevoked(ctx, c.programs); err != nil {
+		return nil, err
+	}
+	s.catalog.CompareAndSwap(known, c)
+	return c, nil
+}
+
+func (s *Service) findRevoked(ctx context.Context, programs []*program) (map[string]bool, error) {
+	if !slices.ContainsFunc(programs, func(p *program) bool { return p.Revocation != "" }) {
+		return nil, nil
+	}
+	grants, err := s.Leaders.ReadTable(ctx, registry.Grants)
+	if err != nil {
+		return nil, err
+	}
+	revoked := map[string]bool{}
+	for _, p := range programs {
+		if len(grants.Get(p.Revocation).Value) > 0 {
+			revoked[p.Revocation] = true
+		}
+	}
+	return revoked, nil
+}
+
+// forgetAfter is how long a deleted rule is kept to close its alerts.
+const forgetAfter = 7 * 24 * time.Hour
+
+// save stores rules, unless the table has changed since a catalog.
+func (s *Service) save(ctx context.Context, since *catalog, changed []rule.Rule) (clash bool, _ error) {
+	put := registry.NewPut(registry.Rules, registry.Change{Key: serialKey, Value: fmt.Append(nil, s.Runtime.Rand()), Checked: true, Version: since.serial})
+	for _, p := range since.programs {
+		if p.Deleted && len(p.Wrote) == 0 && s.Runtime.Wall().UnixNano()-p.Changed > int64(forgetAfter) {
+			put.Changes = append(put.Changes, registry.Change{Key: p.Name})
+		}
+	}
+	for _, r := range changed {
+		value, _ := json.Marshal(r)
+		put.Changes = append(put.Changes, registry.Change{Key: r.Name, Value: value})
+	}
+	out, err := s.Leaders.Put(ctx, put)
+	if err != nil {
+		return false, err
+	}
+	if out.Full {
+		return false, cluster.Errorf(cluster.BadRequest, "the cluster's rules have reached their limit of %d MiB", put.Limit>>20)
+	}
+	return out.Clash, nil
+}

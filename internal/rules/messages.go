@@ -1,0 +1,33 @@
+package rules
+
+import (
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/rule"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:vartuple progressRequest progressReply progress openAlert
+//msgp:replace cluster.GroupID with:uint32
+
+type progressRequest struct {
+	Group      cluster.GroupID
+	AnyReplica bool // may answer, and not only the leader
+	Alerts     bool // are wanted
+}
+
+type progressReply struct{ Rules []progress }
+
+// progress is how a rule is doing in one group.
+type progress struct {
+	Name          string
+	ID            uint64
+	State, Reason string
+	LagNanos      int64
+	Open          int
+	Alerts        []openAlert
+}
+
+type openAlert struct {
+	Holding rule.Holding
+	Fields  []string // that the rule reads on its device
+}

@@ -1,0 +1,227 @@
+package rules
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+const (
+	insertPoints     = 128 << 10 // in one write
+	replaceStepBytes = 16 << 20
+)
+
+// result is the points that a series should have in the span of the job that they come from.
+type result struct {
+	series series.Series
+	source job
+	points []chart.Point
+}
+
+// record makes the stored points equal to some results, but leaves those that rest on expired points. It only writes what differs.
+func (r *round) record(ctx context.Context, results []result) error {
+	return halving(results, func(results []result) error {
+		for some := range slices.Chunk(results, batchSeries) {
+			if err := r.recordSome(ctx, some); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (r *round) recordSome(ctx context.Context, results []result) error {
+	stored, snapshot, err := r.readStored(ctx, results)
+	if err != nil {
+		return err
+	}
+	var added, changed []result
+	var changes rule.Span
+	for _, res := range results {
+		old := stored[res.series]
+		if len(old) > 0 {
+			res.points = merged(old, res.points, res.source.Span, r.intactFrom(res.source))
+		}
+		switch missing, wrong := compare(old, res.points); {
+		case wrong.Empty() && len(missing) > 0:
+			added = append(added, result{series: res.series, points: missing})
+		case !wrong.Empty():
+			if len(missing) > 0 {
+				wrong = wrong.Hull(rule.Including(missing[0].T, missing[len(missing)-1].T))
+			}
+			if len(changed) == 0 {
+				changes = wrong
+			}
+			changed, changes = append(changed, res), changes.Hull(wrong)
+		}
+	}
+	if conflicts, err := r.insert(ctx, added); err != nil {
+		return err
+	} else if conflicts {
+		return errRival
+	}
+	return r.replace(ctx, changed, changes, snapshot)
+}
+
+var errRival = errors.New("others have changed the points that it stores")
+
+// readStored returns the points that the series of some results have in all their spans.
+func (r *round) readStored(ctx context.Context, results []result) (_ map[series.Series][]chart.Point, snapshot string, _ error) {
+	all, names := results[0].source.Span, make([]series.Series, len(results))
+	for i, res := range results {
+		all, names[i] = all.Hull(res.source.Span), res.series
+	}
+	req := &chart.AggregateRequest{Scope: r.scope(all), Aggregation: chart.Aggregation{Windows: chart.Windows{Every: 1}, Functions: chart.SetOf(chart.First)}}
+	req.Exact = names
+	answer, err := r.Query.Aggregate(access.With(ctx, access.Unlimited), req)
+	if err != nil {
+		return nil, "", err
+	}
+	defer answer.Release()
+	stored, points := map[series.Series][]chart.Point{}, make([]chart.Point, len(answer.T))
+	for i, t := range answer.T {
+		points[i] = chart.Point{T: t, V: answer.Values[chart.First][i]}
+	}
+	for _, row := range answer.Rows {
+		if row.From < row.To {
+			stored[row.Series] = points[row.From:row.To]
+		}
+	}
+	return stored, answer.Snapshot, nil
+}
+
+// intactFrom returns the time from which a job's results rest on no point that has expired.
+func (r *round) intactFrom(j job) int64 {
+	from := int64(math.MinInt64)
+	for _, name := range j.names {
+		from = max(from, r.group.State.IntactFrom(series.Series{Name: name, Device: j.device}, r.spec.Every))
+	}
+	if r.Alert != nil && from > math.MinInt64 {
+		return rule.Shift(from, r.Alert.For)
+	}
+	return from
+}
+
+// merged returns the points that a series should have: the new ones in a span, and the old ones elsewhere. Old ones before some
+// time are final, and new ones only fill the gaps there.
+func merged(old, points []chart.Point, span rule.Span, intactFrom int64) (all []chart.Point) {
+	for _, p := range old {
+		for ; len(points) > 0 && points[0].T < p.T; points = points[1:] {
+			all = append(all, points[0])
+		}
+		if p.T < max(span.From, intactFrom) || p.T >= span.To {
+			if all = append(all, p); len(points) > 0 && points[0].T == p.T {
+				points = points[1:]
+			}
+		}
+	}
+	return append(all, points...)
+}
+
+// compare returns the wanted points whose times are free, and a span that has all stored points which must go.
+func compare(stored, wanted []chart.Point) (missing []chart.Point, wrong rule.Span) {
+	for _, p := range stored {
+		for ; len(wanted) > 0 && wanted[0].T < p.T; wanted = wanted[1:] {
+			missing = append(missing, wanted[0])
+		}
+		isRight := false
+		if len(wanted) > 0 && wanted[0].T == p.T {
+			isRight, wanted = math.Float64bits(wanted[0].V) == math.Float64bits(p.V), wanted[1:]
+		}
+		if !isRight && wrong.Empty() {
+			wrong = rule.Including(p.T, p.T)
+		} else if !isRight {
+			wrong.To = p.T + 1
+		}
+	}
+	return append(missing, wanted...), wrong
+}
+
+// writing runs a write within the leader's lease, and notes if its outcome is unknown.
+func (r *round) writing(ctx context.Context, write func(context.Context) error) error {
+	left := time.Duration(r.group.confirmed.Load()) + writeLease - r.Runtime.Now()
+	if left <= 0 {
+		return errors.New("its group takes no writes")
+	}
+	ctx, cancel := r.Runtime.WithTimeout(access.With(ctx, access.Unlimited), left)
+	defer cancel()
+	err := write(ctx)
+	r.unsure = r.unsure || err != nil && !errors.Is(err, chart.ErrChanged)
+	return err
+}
+
+// insert writes points, and reports whether any time had another value. Those that their own retention refuses are dropped.
+func (r *round) insert(ctx context.Context, results []result) (conflicts bool, _ error) {
+	for len(results) > 0 {
+		b, points := new(batch.Builder), 0
+		var (
+			device series.Device
+			id     batch.DeviceID
+		)
+		for ; len(results) > 0 && points < insertPoints; results = results[1:] {
+			res := &results[0]
+			if len(res.points) == 0 {
+				continue
+			}
+			if points == 0 || res.series.Device != device {
+				device, id = res.series.Device, b.Device([]byte(res.series.Device))
+				b.BeginLine(id, 0)
+			}
+			name := b.Name([]byte(res.series.Name))
+			for _, p := range res.points {
+				b.Add(name, p.T, p.V)
+			}
+			points += len(res.points)
+		}
+		if points == 0 {
+			break
+		}
+		var outcomes []batch.Outcome
+		err := r.writing(ctx, func(ctx context.Context) (err error) {
+			outcomes, err = r.Writer.Write(ctx, b.SplitBy(r.Control.WriteHomes()))
+			return err
+		})
+		if err != nil {
+			return false, err
+		}
+		for _, o := range outcomes {
+			if conflicts = conflicts || len(o.Conflicts) > 0; len(o.NoRoom) > 0 {
+				return false, errors.New("the index has no room for the series that it stores: give the nodes more memory")
+			}
+		}
+	}
+	return conflicts, nil
+}
+
+// replace gives some series the points of their results within a span, unless they have changed since a snapshot.
+func (r *round) replace(ctx context.Context, results []result, span rule.Span, snapshot string) error {
+	if len(results) == 0 {
+		return nil
+	}
+	next := func() (*chart.Line, series.Type, error) {
+		if len(results) == 0 {
+			return nil, 0, io.EOF
+		}
+		row := &chart.Line{Series: results[0].series}
+		for _, p := range results[0].points {
+			if span.From <= p.T && p.T < span.To {
+				row.T, row.V = append(row.T, p.T), append(row.V, p.V)
+			}
+		}
+		results = results[1:]
+		return row, series.Float, nil
+	}
+	return r.writing(ctx, func(ctx context.Context) error {
+		_, err := r.Replace(ctx, &chart.Replacement{Next: next, Range: &chart.Range{Start: span.From, End: span.To}, UnchangedSince: snapshot}, replaceStepBytes)
+		return err
+	})
+}

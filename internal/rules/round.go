@@ -1,0 +1,200 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// The size of a step of a round.
+const (
+	batchSeries  = 4096
+	batchPoints  = 8 << 20
+	batchWindows = 128 << 10 // of all its series together
+	// roundTime is how long a round goes on with older times, before it reports.
+	roundTime = time.Second
+)
+
+// job is a span of one device to evaluate.
+type job struct {
+	rule.Span
+	device series.Device
+	names  []string // of the series that the rule reads there
+}
+
+// round evaluates one rule on a group's devices: first their newest times, then what has changed, and then history.
+type round struct {
+	evaluator
+	group    *group
+	task     *task
+	liveFrom int64
+	inDoubt  bool // see doubtTime
+
+	watch      rule.Watch // as the round's Advance left it
+	report     rule.Report
+	unfinished bool
+	unsure     bool // a write has failed
+}
+
+func (r *round) run(ctx context.Context) error {
+	if r.watch = r.group.State.Watch(r.Name); r.watch.Spec.ID != r.spec.ID || r.watch.Horizon != r.horizon {
+		return nil
+	}
+	r.report.Round = r.watch.Round
+	r.outages, _ = r.group.State.Outages()
+	if r.Deleted {
+		return r.closeAlerts(ctx)
+	}
+	live, older, history := r.liveStatistics, r.olderStatistics, r.olderStatistics
+	if r.Alert != nil {
+		live, older, history = r.liveAlerts, r.changedAlerts, r.olderAlerts
+	}
+	if err := live(ctx); err != nil {
+		return err
+	}
+	r.report.Live = true
+	// A span that fails must not keep the others waiting.
+	deadline := r.Runtime.Now() + roundTime
+	err := r.sweep(ctx, r.storing, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
+	if !r.unfinished && !r.inDoubt {
+		err = cmp.Or(err, r.sweep(ctx, r.recalling, r.watch.Backlog, r.horizon, deadline, history, &r.report.Cleared))
+	}
+	r.unfinished = r.unfinished || len(r.report.Added) > 0
+	return err
+}
+
+func (r *round) jobOf(device series.Device, span rule.Span) job {
+	return job{span, device, r.group.State.WatchedNames(r.Name, device)}
+}
+
+// inBatches does jobs a few at a time, each batch in a turn.
+func (r *round) inBatches(ctx context.Context, turns sched.Semaphore, marks []rule.Mark, do func(context.Context, []job) error) error {
+	for len(marks) > 0 {
+		var batch []job
+		batch, marks = r.nextBatch(marks, func(rule.Span, rule.Span) bool { return true })
+		if err := r.inTurn(ctx, turns, func() error { return do(ctx, batch) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *round) inTurn(ctx context.Context, turns sched.Semaphore, step func() error) error {
+	if err := turns.Acquire(ctx, r.Runtime); err != nil {
+		return err
+	}
+	defer turns.Release()
+	return step()
+}
+
+// nextBatch takes the first marks that suit the first of all, each of another device.
+func (r *round) nextBatch(marks []rule.Mark, suits func(first, all rule.Span) bool) (batch []job, rest []rule.Mark) {
+	all, count, seen := marks[0].Span, 0, map[series.Device]bool{}
+	for _, m := range marks {
+		if all = all.Hull(m.Span); count >= batchSeries || seen[m.Device] || !suits(marks[0].Span, all) {
+			break
+		}
+		j := r.jobOf(m.Device, m.Span)
+		batch, count, seen[m.Device] = append(batch, j), count+max(1, len(j.names)), true
+	}
+	return batch, marks[len(batch):]
+}
+
+// sweep evaluates what marks have before some time, the shortest first, until a deadline. It takes at least one step, and lists
+// those that are done. After a failure it goes on with other devices.
+func (r *round) sweep(ctx context.Context, turns sched.Semaphore, marks []rule.Mark, before int64, deadline time.Duration,
+	do func(context.Context, []job) error, done *[]rule.Mark,
+) (failure error) {
+	var queue []rule.Mark
+	for _, m := range marks {
+		if m.Span.To = min(m.Span.To, before); !m.Span.Empty() {
+			queue = append(queue, rule.Mark{Device: m.Device, Span: r.wholeWindows(m.Span)})
+		}
+	}
+	const near = uint64(time.Minute) // spans that differ by less cost about the same
+	slices.SortStableFunc(queue, func(a, b rule.Mark) int {
+		return cmp.Or(cmp.Compare(bits.Len64(a.Span.Length()/near), bits.Len64(b.Span.Length()/near)), cmp.Compare(b.Span.From, a.Span.From))
+	})
+	var halves [][]job
+	for stepped := false; len(queue)+len(halves) > 0; {
+		if r.unfinished = stepped && r.Runtime.Now() > deadline || ctx.Err() != nil; r.unfinished {
+			break
+		}
+		var batch []job
+		if n := len(halves) - 1; n >= 0 {
+			batch, halves = halves[n], halves[:n]
+		} else {
+			batch, queue = r.nextBatch(queue, func(first, all rule.Span) bool { return all.Length()/2 <= first.Length()/4*3+near })
+		}
+		err := r.inTurn(ctx, turns, func() error {
+			parts, err := r.divide(ctx, batch)
+			if halves = append(halves, parts...); err != nil || parts != nil {
+				return err
+			}
+			if err := do(ctx, batch); err != nil {
+				return err
+			}
+			for _, j := range batch {
+				*done = append(*done, rule.Mark{Device: j.device, Span: j.Span})
+			}
+			stepped = true
+			return nil
+		})
+		failure, stepped = cmp.Or(failure, err), stepped || err != nil
+	}
+	return failure
+}
+
+func (e *evaluator) wholeWindows(span rule.Span) rule.Span {
+	windows := chart.Windows{Every: max(1, e.spec.Every)}
+	first, _ := windows.Of(span.From)
+	_, last := windows.Of(span.To - 1)
+	return rule.Including(first, last)
+}
+
+// divide returns the halves of a batch that has too many points for one step, the later one last. Otherwise it returns nil.
+func (e *evaluator) divide(ctx context.Context, batch []job) ([][]job, error) {
+	all, count := hull(batch), int64(len(seriesOf(batch)))
+	windows := chart.Windows{Every: max(1, e.spec.Every)}
+	middle, _ := windows.Of(all.From + int64(all.Length()/2))
+	if middle <= all.From || all.Length()/uint64(time.Second) <= uint64(batchWindows/max(1, count)) {
+		return nil, nil
+	}
+	points, err := e.count(ctx, batch)
+	if err != nil {
+		return nil, err
+	}
+	if points <= batchPoints && (e.Store == nil || min(points, count*windows.Touched(all.From, all.To-1, points)) <= batchWindows) {
+		return nil, nil
+	}
+	if half := len(batch) / 2; half > 0 {
+		return [][]job{batch[:half], batch[half:]}, nil
+	}
+	earlier, later := batch[0], batch[0]
+	earlier.To, later.From = middle, middle
+	return [][]job{{earlier}, {later}}, nil
+}
+
+func hull(batch []job) rule.Span {
+	all := batch[0].Span
+	for _, j := range batch {
+		all = all.Hull(j.Span)
+	}
+	return all
+}
+
+func seriesOf(batch []job) (all []series.Series) {
+	for _, j := range batch {
+		for _, name := range j.names {
+			all = append(all, series.Series{Name: name, Device: j.device})
+		}
+	}
+	return all
+}

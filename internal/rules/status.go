@@ -1,0 +1,259 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+const (
+	// mostLag is how far behind a rule may be before it counts as not evaluated.
+	mostLag     = time.Minute
+	surveyLimit = 2 * time.Second
+	surveyWidth = 64
+)
+
+var (
+	progressMethod = rpc.NewMethod[progressRequest, progressReply]("rules.Progress")
+	bestFirst      = []string{rule.OK, rule.CatchingUp, rule.CannotNotify, rule.CannotEvaluate}
+)
+
+func (s *Service) serveProgress(_ context.Context, req *progressRequest) (*progressReply, error) {
+	for _, w := range s.Home.Watchers() {
+		if w.Group != req.Group {
+			continue
+		}
+		if _, err := w.Term(); err != nil && !req.AnyReplica {
+			return nil, err
+		}
+		reply := &progressReply{s.progressIn(w)}
+		for i := 0; i < len(reply.Rules) && req.Alerts; i++ {
+			p := &reply.Rules[i]
+			open, _ := w.State.Alerts(p.Name)
+			for _, h := range open {
+				p.Alerts = append(p.Alerts, openAlert{h, w.State.WatchedNames(p.Name, h.Device)})
+			}
+		}
+		return reply, nil
+	}
+	return nil, cluster.NotLeading(req.Group, 0)
+}
+
+// progressIn returns what a local replica knows of each rule.
+func (s *Service) progressIn(w home.Watcher) (all []progress) {
+	now := s.Runtime.Wall()
+	for _, sum := range w.State.Watches() {
+		p := progress{Name: sum.Spec.Name, ID: sum.Spec.ID, State: rule.OK, Open: sum.Open, LagNanos: lagOf(&sum, now.UnixNano())}
+		failure, unsent := s.group(w.Group).failures(p.Name)
+		if c := s.catalog.Load(); c != nil && c.named(p.Name) != nil {
+			failure = cmp.Or(c.obstacle(c.named(p.Name), now), failure)
+		}
+		switch lag := time.Duration(p.LagNanos); {
+		case failure != nil:
+			p.State, p.Reason = rule.CannotEvaluate, fmt.Sprintf("%.300v", failure)
+		case !w.HasLeader():
+			p.State, p.Reason = rule.CannotEvaluate, fmt.Sprintf("group %d has no leader", w.Group)
+		case lag > mostLag:
+			p.State, p.Reason = rule.CannotEvaluate, fmt.Sprintf("group %d is %v behind", w.Group, lag.Round(time.Second))
+		case unsent != nil:
+			p.State, p.Reason = rule.CannotNotify, fmt.Sprintf("%.300v", unsent)
+		case sum.Round == 0 || sum.Backlog > 0 || sum.Spec.Every > 0 && sum.Fresh+sum.Taken > 0:
+			p.State = rule.CatchingUp
+		}
+		all = append(all, p)
+	}
+	return all
+}
+
+// lagOf returns the age of the oldest time that has not been evaluated. For statistics that is the end of a window.
+func lagOf(sum *state.WatchSummary, now int64) int64 {
+	if sum.Round == 0 {
+		return 0
+	}
+	return max(0, now-sum.Due-sum.Spec.Every)
+}
+
+// failures returns why a rule was not evaluated, and why its alerts were not sent. The group may be nil.
+func (g *group) failures(name string) (evaluating, notifying error) {
+	if g == nil {
+		return nil, nil
+	}
+	g.lock.Lock()
+	defer g.lock.Unlock()
+	t := cmp.Or(g.tasks[name], new(task))
+	return cmp.Or(g.err, t.err), t.notifyErr
+}
+
+// survey asks each group's leader, or failing that another replica. A group's reply is nil if none answers.
+func (s *Service) survey(ctx context.Context, alerts bool) (replies []*progressReply, led []bool) {
+	t := s.Control.Topology()
+	replies, led = make([]*progressReply, len(t.Groups)), make([]bool, len(t.Groups))
+	_ = sched.Each(s.Runtime, len(t.Groups), surveyWidth, func(i int) (err error) {
+		req := &progressRequest{Group: cluster.GroupID(i), Alerts: alerts}
+		brief, cancel := s.Runtime.WithTimeout(ctx, surveyLimit)
+		reply, err := route.Call(brief, s.Control.Router(), req.Group, progressMethod, req)
+		cancel()
+		led[i], req.AnyReplica = err == nil, true
+		members := slices.Clone(t.Groups[i].Members())
+		if at := slices.Index(members, s.Control.Router().Network().Self()); at > 0 {
+			members[0], members[at] = members[at], members[0]
+		}
+		for k := 0; k < len(members) && err != nil; k++ {
+			brief, cancel := s.Runtime.WithTimeout(ctx, surveyLimit)
+			reply, err = progressMethod.Call(brief, s.Control.Router().Network(), members[k], req)
+			cancel()
+		}
+		if err == nil {
+			replies[i] = reply
+		}
+		return nil
+	})
+	return replies, led
+}
+
+// latestCatalog falls back on the last that was read, so that rules can be seen while the cluster is in trouble.
+func (s *Service) latestCatalog(ctx context.Context) (*catalog, error) {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	c, err := s.readCatalog(ctx)
+	if known := s.catalog.Load(); err != nil && known != nil {
+		return known, nil
+	} else if err != nil {
+		return nil, cluster.Errorf(cluster.Unavailable, "the rules cannot be read, so this node cannot evaluate any: %v", err)
+	}
+	return c, nil
+}
+
+// List returns the rules that the caller may know of, each in its worst state in any group.
+func (s *Service) List(ctx context.Context) ([]rule.Status, error) {
+	caller, err := access.From(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.latestCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		all     = []rule.Status{}
+		replies []*progressReply
+		led     []bool
+	)
+	for _, p := range c.programs {
+		if p.Deleted || !mayKnow(caller, p) {
+			continue
+		}
+		status := rule.Status{Name: p.Name, Kind: p.Kind(), Owner: p.Owner.Name, State: rule.OK}
+		if s.isIdle() {
+			status.State = rule.Idle
+		} else if replies == nil {
+			replies, led = s.survey(ctx, false)
+		}
+		for g, reply := range replies {
+			in := progressOf(p, g, reply, led[g])
+			if slices.Index(bestFirst, in.State) > slices.Index(bestFirst, status.State) {
+				status.State, status.Reason = in.State, in.Reason
+			}
+			status.Lag, status.Open = max(status.Lag, time.Duration(in.LagNanos)), status.Open+in.Open
+		}
+		if err := c.obstacle(p, s.Runtime.Wall()); err != nil && status.State != rule.Idle {
+			status.State, status.Reason = rule.CannotEvaluate, err.Error()
+		}
+		all = append(all, status)
+	}
+	return all, nil
+}
+
+func progressOf(p *program, group int, reply *progressReply, isLed bool) progress {
+	in := progress{State: rule.CatchingUp}
+	if reply != nil {
+		if at := slices.IndexFunc(reply.Rules, func(in progress) bool { return in.Name == p.Name && in.ID == p.spec.ID }); at >= 0 {
+			in = reply.Rules[at]
+		}
+	}
+	if !isLed {
+		in.State, in.Reason = rule.CannotEvaluate, fmt.Sprintf("group %d has no leader", group)
+	}
+	return in
+}
+
+// Problems returns what a cluster's status says of its rules.
+func (s *Service) Problems(ctx context.Context) (problems []string) {
+	if !s.Control.Topology().HasRules {
+		return nil
+	}
+	all, err := s.List(access.With(ctx, access.Unlimited))
+	if err != nil {
+		return []string{cluster.AsError(err).Message}
+	}
+	for _, r := range all {
+		if r.Reason != "" {
+			problems = append(problems, fmt.Sprintf("rule %s: %s: %s", r.Name, r.State, r.Reason))
+		}
+	}
+	return problems
+}
+
+// Alerts returns those that are open on devices where the caller may read all that the rule does. It fails rather than leave any out.
+func (s *Service) Alerts(ctx context.Context) ([]rule.Open, error) {
+	caller, err := access.From(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all := []rule.Open{}
+	c, err := s.latestCatalog(ctx)
+	if err != nil && !s.Control.Topology().HasRules || err == nil && len(c.programs) == 0 || s.isIdle() {
+		return all, nil
+	} else if err != nil {
+		return nil, err
+	}
+	type found struct {
+		*program
+		openAlert
+	}
+	var open []found
+	replies, _ := s.survey(ctx, true)
+	for g, reply := range replies {
+		if reply == nil {
+			return nil, cluster.Errorf(cluster.Unavailable, "no replica of group %d answers, so its alerts are not known", g)
+		}
+		for _, in := range reply.Rules {
+			for _, a := range in.Alerts {
+				if p := c.named(in.Name); p != nil && !p.Deleted && mayRead(caller, a) {
+					open = append(open, found{p, a})
+				}
+			}
+		}
+	}
+	order := func(a, b found) int {
+		return series.Compare(series.Series{Name: a.Name, Device: a.Holding.Device}, series.Series{Name: b.Name, Device: b.Holding.Device})
+	}
+	slices.SortStableFunc(open, order)
+	for _, a := range slices.CompactFunc(open, func(a, b found) bool { return order(a, b) == 0 }) { // a device that moves is in two groups
+		fields := []string{}
+		for _, name := range a.Fields {
+			fields = append(fields, series.Field(name))
+		}
+		slices.Sort(fields)
+		all = append(all, rule.Open{Rule: a.Name, Labels: labelsOf(a.Holding.Device), Since: a.shownSince(a.Holding.Since), Fields: slices.Compact(fields)})
+	}
+	return all, nil
+}
+
+func mayRead(c *access.Caller, a openAlert) bool {
+	return c.Readable == nil || len(a.Fields) > 0 && !slices.ContainsFunc(a.Fields, func(name string) bool {
+		return !c.Readable.Has(series.Series{Name: series.Field(name), Device: a.Holding.Device})
+	})
+}

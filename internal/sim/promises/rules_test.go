@@ -1,0 +1,367 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+const plantTurbines = 4
+
+// Whatever comes late, or is deleted or replaced, and whatever fails meanwhile, what rules store ends up as their models say.
+func TestRulesMissNoWindowOrEpisodeUnderFaults(t *testing.T) {
+	t.Parallel()
+	for name, bits := range map[string]uint64{"faults": 0, "splits": growing, "transfers": shuffling} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			totals := sim.Seeds(t, 3, func(seed uint64) sim.Result { return simulate(seed|bits, []int{1, 3, 4, 5}, (*rig).tormentRules) })
+			if totals["statistics checked"] == 0 || totals["alerts checked"] == 0 {
+				t.Errorf("the simulation no longer reaches both kinds of rule: %v", totals)
+			}
+		})
+	}
+}
+
+func TestRuleSeedsRepeat(t *testing.T) {
+	t.Parallel()
+	sim.Repeats(t, 1, func(seed uint64) sim.Result { return simulate(seed, []int{3}, (*rig).tormentRules) })
+}
+
+func (r *rig) tormentRules() {
+	w, op := r.World, operator{rig: r}
+	for range 10 {
+		r.changePlant()
+	}
+	r.applyRules(plantRules)
+	for turbine := range plantTurbines {
+		r.every(2*time.Second, func() { _ = r.writeBuilt(r.plantPoints(turbine, r.wall()-int64(w.Between(0, 3*time.Second)), 1)) })
+	}
+	r.every(time.Second, r.changePlant)
+	r.every(10*time.Second, func() { r.pager.down = w.Chance(0.3) })
+	r.every(5*time.Second, op.disturb)
+	r.Torment(sim.Plan{For: 40 * time.Second, Moments: moments})
+	r.stopClients()
+	r.pager.down = false
+	op.awaitRecovery()
+	r.Sleep(time.Duration(holdOfB))
+	r.Await(90*time.Second, func() error { return r.agreeWithModels(plantTurbines) })
+	r.Await(time.Minute, r.hasAlerts(map[string]int64{}))
+	r.Await(time.Minute, r.isFiring())
+}
+
+// plantPoints has so many lines up to a time, whose values change seldom enough to make episodes.
+func (r *rig) plantPoints(turbine int, last int64, lines int) *batch.Builder {
+	rng, device, b := r.World.Rand, plant("plant", turbine), new(batch.Builder)
+	for i := range int64(lines) {
+		t := []int64{last - last%int64(100*time.Millisecond) - i*int64(time.Second)}
+		b.AddColumn(device, "a", t, []float64{float64(rng.IntN(6))}, 0)
+		if rng.IntN(4) > 0 {
+			b.AddColumn(device, "b", t, []float64{float64(rng.IntN(2))}, 0)
+		}
+		if rng.IntN(6) == 0 {
+			b.AddText(series.Series{Name: "mode", Device: device}, t, []string{[]string{"RUN", "RUN", "RUN", "STOP"}[rng.IntN(4)]}, 0)
+		}
+	}
+	return b
+}
+
+// changePlant writes, deletes or replaces points of any age.
+func (r *rig) changePlant() {
+	w, turbine := r.World, r.World.Rand.IntN(plantTurbines)
+	ages := []time.Duration{10 * time.Second, time.Minute, 6 * time.Minute, history / 2}
+	at := r.wall() - int64(w.Between(0, ages[w.Rand.IntN(len(ages))]))
+	span, name := chart.Range{Start: at - int64(w.Between(time.Second, time.Minute)), End: at}, series.Series{Name: r.someHeldField(), Device: plant("plant", turbine)}
+	switch w.Rand.IntN(6) {
+	case 0:
+		deletion := &chart.Deletion{Exact: []series.Series{name}, Start: span.Start, End: span.End}
+		if w.Chance(0.1) {
+			deletion.Start = 0
+		}
+		_ = r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+			_, err := n.Leaders.Delete(ctx, deletion, nil)
+			return err
+		})
+	case 1:
+		rows := []*chart.Line{{Series: name, T: []int64{span.Start, span.End - 1}, V: []float64{9, 0}}}
+		_ = r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+			_, err := n.Replace(ctx, &chart.Replacement{Range: &span, Next: func() (row *chart.Line, _ series.Type, _ error) {
+				if len(rows) == 0 {
+					return nil, 0, io.EOF
+				}
+				row, rows = rows[0], rows[1:]
+				return row, series.Float, nil
+			}}, 1<<20)
+			return err
+		})
+	default:
+		_ = r.writeBuilt(r.plantPoints(turbine, at, []int{1, 5, 20, 2 * bulkPoints}[w.Rand.IntN(4)]))
+	}
+}
+
+func withRulesOnThree(t *testing.T, main func(*rig)) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result { return simulate(seed, []int{3}, main) })
+}
+
+const hotRule = `rules: [{name: hot, alert: {devices: '{_measurement="plant"}', when: a > 5, for: 20s}, notify: "http://alertmanager"}]`
+
+func TestAnAlertOpensAndClosesAsStatesSay(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		long := r.wall() - int64(30*time.Hour)
+		r.put("a", 1, long-int64(time.Hour), time.Hour, 0, 9, 8, 7)
+		r.applyRules(hotRule)
+		since := r.wall()
+		r.put("a", 0, since, 0, 9)
+		open := map[string]int64{"hot P1": long}
+		r.Await(10*time.Second, r.hasAlerts(open))
+		for r.wall() < since+int64(19*time.Second) {
+			r.Must(r.hasAlerts(open)())
+			r.Sleep(500 * time.Millisecond)
+		}
+		open["hot P0"] = since
+		r.Await(5*time.Second, r.hasAlerts(open))
+		r.Await(3*time.Second, r.isFiring("hot P0", "hot P1"))
+
+		// Late points move a start, and add an episode of which nobody is told.
+		r.put("a", 1, long+int64(time.Minute), 0, 0)
+		r.put("a", 2, long, time.Minute, 9, 0)
+		open["hot P1"] = long + int64(time.Hour)
+		r.Await(10*time.Second, r.hasAlerts(open))
+		r.Await(10*time.Second, r.hasPoints(`hot{turbine="P2"}`, map[int64]float64{long: 1, long + int64(time.Minute): 0}))
+		r.Await(10*time.Second, r.hasPoints(`hot{turbine="P1"}`, map[int64]float64{long: 1, long + int64(time.Minute): 0, open["hot P1"]: 1}))
+		if _, paged := r.pager.endsAt["hot P2"]; paged {
+			r.World.Failf("Alertmanager was told of the past")
+		}
+
+		// What closes while Alertmanager is down reaches it, even if all nodes restart. So does what it has forgotten.
+		r.pager.down = true
+		end := r.wall()
+		r.put("a", 0, end, 0, 1)
+		delete(open, "hot P0")
+		r.Await(5*time.Second, r.hasAlerts(open))
+		r.Await(5*time.Second, r.rulesAre(r.Any(), rule.CannotNotify))
+		r.restartAll(func(*sim.Machine) {})
+		delete(r.pager.endsAt, "hot P1")
+		r.pager.down = false
+		r.Await(5*time.Second, r.isFiring("hot P1"))
+		r.Must(r.hasPoints(`hot{turbine="P0"}`, map[int64]float64{since: 1, end: 0})())
+		clear(r.pager.endsAt)
+		r.Await(15*time.Second, r.isFiring("hot P1"))
+
+		r.surely(func(ctx context.Context, n *node.Node) error { return n.Rules.Delete(ctx, "hot") })
+		r.Must(r.hasAlerts(map[string]int64{})())
+		r.Await(10*time.Second, r.isFiring())
+	})
+}
+
+// hasPoints is about the one series of a selector.
+func (r *rig) hasPoints(selector string, want map[int64]float64) func() error {
+	return func() error {
+		all, err := r.timelines(selector)
+		for name := range all {
+			return all.differFrom(timelines{name: want})
+		}
+		if err == nil && len(want) > 0 {
+			err = errors.New(selector + " has no points")
+		}
+		return err
+	}
+}
+
+func TestAnOutageClosesNoAlertAndMakesNothingSilent(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		last := r.wall() - int64(time.Hour)
+		r.put("power", 0, last, 0, 1)
+		r.put("a", 0, last, 0, 9)
+		sending := true
+		r.every(2*time.Second, func() {
+			var b batch.Builder
+			if b.AddColumn(plant("plant", 1), "power", []int64{r.wall()}, []float64{1}, 0); sending {
+				_ = r.writeBuilt(&b)
+			}
+		})
+		r.applyRules(hotRule)
+		r.applyRules(`rules: [{name: silent, alert: {series: power, silent_for: 20s}, notify: "http://alertmanager"}]`)
+		open := map[string]int64{"hot P0": last, "silent P0": last}
+		r.Await(10*time.Second, r.hasAlerts(open))
+
+		left := r.Machines[r.World.Rand.IntN(3)]
+		for _, m := range r.Machines {
+			if m != left {
+				m.Kill()
+			}
+		}
+		sending = false
+		r.Await(20*time.Second, r.rulesAre(left, rule.CannotEvaluate))
+		r.Sleep(2 * time.Minute)
+		if got, err := r.openAlerts(left); err != nil || !maps.Equal(got, open) {
+			r.World.Failf("in an outage the alerts are %v, %v", got, err)
+		}
+		if !slices.ContainsFunc(r.problems(left), func(p string) bool { return strings.HasPrefix(p, "rule hot: cannot evaluate") }) {
+			r.World.Failf("the status is %q", r.problems(left))
+		}
+		for _, m := range r.Machines {
+			m.Start()
+		}
+		r.Await(time.Minute, r.ready)
+		r.Sleep(10 * time.Second) // the sender is slow to come back
+		sending = true
+		r.Sleep(30 * time.Second)
+		r.Must(r.hasAlerts(open)())
+		r.Must(r.isFiring("hot P0", "silent P0")())
+		r.Must(r.hasPoints(`silent{turbine="P1"}`, nil)())
+		if _, paged := r.pager.endsAt["silent P1"]; paged {
+			r.World.Failf("the outage made a turbine look silent")
+		}
+
+		// A real silence is noticed, and late points take it out of the record again.
+		sending = false
+		began := r.wall()
+		r.Await(27*time.Second, r.isFiring("hot P0", "silent P0", "silent P1"))
+		sending = true
+		r.Await(10*time.Second, r.isFiring("hot P0", "silent P0"))
+		r.Sleep(6 * time.Minute)
+		if r.hasPoints(`silent{turbine="P1"}`, nil)() == nil {
+			r.World.Failf("the silence has left no episode")
+		}
+		r.put("power", 1, began, 10*time.Second, 1, 1, 1)
+		r.Await(10*time.Second, r.hasPoints(`silent{turbine="P1"}`, nil))
+		r.stopClients()
+	})
+}
+
+const hourlyRule = `rules: [{name: hourly, store: {series: ['{_measurement="plant"}'], every: 1h, functions: [sum], into: hourly}}]`
+
+func (r *rig) keepPlant(keep time.Duration) {
+	r.Must(r.changeRules(r.Any(), admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: `{_measurement="plant"}`, Keep: keep}}))
+}
+
+// expireIntoAWindow has six points in each of the last four hours, and lets the first nine expire as soon as the rule is there.
+func (r *rig) expireIntoAWindow() (hours []int64, sums map[int64]float64) {
+	sums = map[int64]float64{}
+	for i := range 4 {
+		hours = append(hours, sim.Epoch.Add(time.Duration(i-4)*time.Hour).UnixNano())
+		sums[hours[i]] = 6
+		r.put("a", 0, hours[i], 10*time.Minute, 1, 1, 1, 1, 1, 1)
+	}
+	r.applyRules(hourlyRule)
+	r.keepPlant(159 * time.Minute)
+	r.Await(2*time.Minute, func() error {
+		all, err := r.timelines("a")
+		if err == nil && len(all[series.Series{Name: "a", Device: plant("plant", 0)}]) != 15 {
+			err = errors.New("the points have not expired")
+		}
+		return err
+	})
+	r.Must(r.hasPoints("a_sum", sums)())
+	return hours, sums
+}
+
+func TestStatisticsAreStoredBeforeExpiryAndAreThenFinal(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		hours, sums := r.expireIntoAWindow()
+		settles := func() {
+			r.Sleep(time.Minute)
+			r.Must(r.hasPoints("a_sum", sums)())
+		}
+		r.put("a", 0, hours[1]+int64(55*time.Minute), time.Hour, 10, 10)
+		sums[hours[2]] += 10
+		settles()
+
+		r.keepPlant(0)
+		r.put("a", 0, hours[0]+1, 0, 10)
+		r.surely(func(ctx context.Context, n *node.Node) error { return n.Rules.Delete(ctx, "hourly") })
+		r.applyRules(hourlyRule)
+		settles()
+
+		_, err := r.deleteVia(r.Any(), chart.Deletion{Selectors: []string{"a"}})
+		r.Must(err)
+		delete(sums, hours[2])
+		delete(sums, hours[3])
+		settles()
+	})
+}
+
+func TestPointsOutlastTheirRetentionUntilTheirWindowEnds(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.applyRules(strings.Replace(hourlyRule, "1h", "2m", 1))
+		r.keepPlant(10 * time.Second)
+		for range 10 {
+			r.put("a", 0, r.wall(), 0, 1)
+			r.Sleep(10 * time.Second)
+		}
+		r.Await(time.Minute, r.hasPoints("a_sum", map[int64]float64{sim.Epoch.UnixNano(): 10}))
+		r.Await(20*time.Second, r.hasPoints("a", nil))
+	})
+}
+
+func TestRulesComeBackFromABackupAndIdleOnAStandby(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		var (
+			past  storeHistory
+			hours []int64
+			sums  map[int64]float64
+		)
+		made := simulate(seed, []int{1, 3}, func(r *rig) {
+			hours, sums = r.expireIntoAWindow()
+			r.put("a", 1, hours[3], 0, 9)
+			r.applyRules(strings.Replace(hotRule, "20s", "1s", 1))
+			r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
+			past.backUp(r, false)
+		})
+		if made.Err != nil {
+			return made
+		}
+		return simulate(seed+1<<20, []int{1, 3, 4}, func(r *rig) {
+			r.Sleep(3 * time.Minute)
+			if r.putStore(past[0].files); seed%2 == 0 {
+				_, err := r.act(backups.Request{Action: backups.Restore}, recoveryLimit, ignoreProgress)
+				r.Must(err)
+			} else {
+				r.Must(r.followVia(r.Any()))
+				r.awaitShown(past[0].made.ID)
+				r.Sleep(30 * time.Second)
+				r.Must(errors.Join(r.rulesAre(r.Any(), rule.Idle)(), r.isFiring()()))
+				(&secondSite{rig: r}).order(admin.StandbyChange{Promote: admin.PromoteNewest})
+			}
+			r.Await(time.Minute, r.isFiring("hot P1"))
+			r.put("a", 0, hours[1]+int64(55*time.Minute), time.Hour, 1, 1)
+			sums[hours[2]]++
+			r.Sleep(time.Minute)
+			r.Must(r.hasPoints(`a_sum{turbine="P0"}`, sums)())
+		})
+	})
+}
+
+func TestRulesWaitForAnUpgrade(t *testing.T) {
+	t.Parallel()
+	old := func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: cluster.Version6} }
+	result := simulateShape(1, old, func(r *rig) {
+		err := r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+			_, err := n.Rules.Apply(ctx, &rule.Application{File: hotRule})
+			return err
+		})
+		if !cluster.Is(err, cluster.BadRequest) || r.topology().HasRules {
+			r.World.Failf("a cluster at version 6 answers a rule with %v", err)
+		}
+	})
+	if result.Err != nil {
+		t.Error(result.Err)
+	}
+}

@@ -1,0 +1,294 @@
+package state
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/selector"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// A group keeps the progress of each rule on its own devices. The invariant is that a rule's stored results are right for
+// every time before its horizon, unless that time is due or marked:
+//
+//	            marks of one device          due on all devices
+//	time  -------[==]---------[=====]------[===================)----- unwatched ----->
+//	                                      due               horizon
+//
+// The entry that changes a point before the horizon also marks it, so no election, restart or split can part the two.
+
+// maxOutages is how many the group remembers.
+const maxOutages = 1024
+
+type watches struct {
+	version uint64
+	all     []*watch
+	horizon int64 // the latest of theirs
+
+	beat    int64 // the Now of the last Evaluate, while there is an alert
+	outages []rule.Span
+	// Before this time, a series may have lost points to expiry of which it has no trace.
+	untold int64
+}
+
+type watch struct {
+	spec            rule.Spec
+	series, devices []selector.Filter // the latter leave out what the former say of names
+
+	round                 uint64
+	due, horizon          int64
+	fresh, taken, backlog rule.Marks
+	holdings              map[string]rule.Holding
+	ended                 map[string]rule.Span
+}
+
+func newWatch(stored *rule.Watch) *watch {
+	w := &watch{
+		spec: stored.Spec, round: stored.Round, due: stored.Due, horizon: stored.Horizon,
+		fresh: rule.MarksOf(stored.Fresh), taken: rule.MarksOf(stored.Taken), backlog: rule.MarksOf(stored.Backlog),
+		holdings: map[string]rule.Holding{}, ended: map[string]rule.Span{},
+	}
+	for _, h := range stored.Holdings {
+		w.holdings[h.Device] = h
+	}
+	for _, e := range stored.Ended {
+		w.ended[e.Device] = e.Span
+	}
+	for _, conditions := range w.spec.Reads {
+		ofLabels := slices.DeleteFunc(slices.Clone(conditions), func(c selector.Condition) bool { return c.Label == series.NameLabel })
+		whole, _ := selector.NewFilter(conditions) // the leader has compiled the same patterns
+		part, _ := selector.NewFilter(ofLabels)
+		w.series, w.devices = append(w.series, whole), append(w.devices, part)
+	}
+	return w
+}
+
+func (w *watch) stored() rule.Watch {
+	return rule.Watch{
+		Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon,
+		Fresh: w.fresh.List(), Taken: w.taken.List(), Backlog: w.backlog.List(), Holdings: w.listHoldings(), Ended: w.listEnded(),
+	}
+}
+
+func (w *watch) listHoldings() (list []rule.Holding) {
+	for _, device := range slices.Sorted(maps.Keys(w.holdings)) {
+		list = append(list, w.holdings[device])
+	}
+	return list
+}
+
+func (w *watch) listEnded() (list []rule.Ended) {
+	for _, device := range slices.Sorted(maps.Keys(w.ended)) {
+		list = append(list, rule.Ended{Device: device, Span: w.ended[device]})
+	}
+	return list
+}
+
+func anyPicks(filters []selector.Filter, s series.Series) bool {
+	return slices.ContainsFunc(filters, func(f selector.Filter) bool { return f.Matches(s) })
+}
+
+// reads reports whether the rule depends on a series. Statistics are only of numbers.
+func (w *watch) reads(r *record) bool {
+	field := series.Field(r.name)
+	return (w.spec.Every == 0 || field == r.name) && anyPicks(w.series, series.Series{Name: field, Device: r.device.key})
+}
+
+func (w *watch) readsFrom(d *device) bool {
+	return anyPicks(w.devices, series.Series{Device: d.key}) && slices.ContainsFunc(d.series, w.reads)
+}
+
+func (ws *watches) named(name string) *watch {
+	if i := slices.IndexFunc(ws.all, func(w *watch) bool { return w.spec.Name == name }); i >= 0 {
+		return ws.all[i]
+	}
+	return nil
+}
+
+// settle follows any change of the watches.
+func (ws *watches) settle() {
+	ws.horizon = math.MinInt64
+	for _, w := range ws.all {
+		ws.horizon = max(ws.horizon, w.horizon)
+	}
+	if !slices.ContainsFunc(ws.all, func(w *watch) bool { return w.spec.Every == 0 }) {
+		ws.beat = 0
+	}
+}
+
+func (ws *watches) stored() *storedWatches {
+	if ws.version == 0 {
+		return nil
+	}
+	stored := &storedWatches{Version: ws.version, Beat: ws.beat, Outages: ws.outages, Untold: ws.untold}
+	for _, w := range ws.all {
+		stored.Watches = append(stored.Watches, w.stored())
+	}
+	return stored
+}
+
+func watchesOf(stored *storedWatches) (ws watches) {
+	if stored != nil {
+		ws = watches{version: stored.Version, beat: stored.Beat, outages: stored.Outages, untold: stored.Untold}
+		for i := range stored.Watches {
+			ws.all = append(ws.all, newWatch(&stored.Watches[i]))
+		}
+		ws.settle()
+	}
+	return ws
+}
+
+func (e *Watch) apply(s *State, _ []byte) *Result {
+	ws := &s.watches
+	if e.Version < ws.version {
+		return &Result{Stale: true}
+	}
+	var all []*watch
+	for _, spec := range e.Specs {
+		w := ws.named(spec.Name)
+		if w == nil || w.spec.ID != spec.ID {
+			anew := rule.Watch{Spec: spec, Due: math.MinInt64, Horizon: math.MinInt64}
+			if w != nil && spec.Every == 0 {
+				anew.Holdings, anew.Ended = w.listHoldings(), w.listEnded()
+			}
+			w = newWatch(&anew)
+		}
+		all = append(all, w)
+	}
+	if len(ws.all) == 0 { // nothing has been noted
+		ws.untold = math.MinInt64
+		if s.LastExpiry != 0 {
+			ws.untold = s.latestCutoff
+		}
+	}
+	ws.version, ws.all = e.Version, all
+	ws.settle()
+	return &Result{}
+}
+
+func (e *Evaluate) apply(s *State, _ []byte) *Result {
+	ws := &s.watches
+	ws.beat = e.Now
+	if n := len(ws.outages); !e.Outage.Empty() {
+		outage := e.Outage
+		for ; n > 0 && ws.outages[n-1].To >= outage.From; n-- {
+			outage = outage.Hull(ws.outages[n-1])
+		}
+		ws.outages = append(slices.Clone(ws.outages[max(0, n+1-maxOutages):n]), outage)
+	}
+	for _, step := range e.Steps {
+		w := ws.named(step.Name)
+		if w == nil || w.spec.ID != step.ID {
+			continue
+		}
+		for _, sent := range step.Sent {
+			if w.ended[sent.Device] == sent.Span {
+				delete(w.ended, sent.Device)
+			}
+		}
+		if step.Report != nil && step.Report.Round == w.round {
+			w.report(step.Report)
+		}
+		if step.Advance != nil {
+			s.advance(w, step.Advance)
+		}
+	}
+	ws.settle()
+	return &Result{}
+}
+
+func (w *watch) report(r *rule.Report) {
+	if r.Live {
+		w.due = w.horizon
+		for device := range w.taken {
+			w.taken.Remove(device, rule.Span{From: r.LiveFrom, To: math.MaxInt64})
+		}
+	}
+	for _, m := range r.Done {
+		w.taken.Remove(m.Device, m.Span)
+	}
+	for _, m := range r.Cleared {
+		w.backlog.Remove(m.Device, m.Span)
+	}
+	for _, m := range r.Added {
+		w.backlog.Add(m.Device, m.Span)
+	}
+	for _, e := range r.Ended {
+		w.ended[e.Device] = e.Span
+	}
+	for _, device := range r.Released {
+		delete(w.holdings, device)
+	}
+	for _, h := range r.Holdings {
+		if w.holdings[h.Device] = h; h.Open {
+			delete(w.ended, h.Device)
+		}
+	}
+}
+
+func (s *State) advance(w *watch, a *rule.Advance) {
+	switch {
+	case w.round == 0:
+		w.due = a.Horizon
+		for d := range s.eachWatched(w) {
+			s.addHistory(w, d, a.Horizon)
+		}
+		w.doubtHoldings()
+	case w.due < a.LiveFrom:
+		for d := range s.eachWatched(w) {
+			w.taken.Add(d.key, rule.Span{From: w.due, To: a.LiveFrom})
+		}
+		w.due = a.LiveFrom
+		w.doubtHoldings()
+	}
+	for device, spans := range w.fresh {
+		for _, span := range spans {
+			w.taken.Add(device, span)
+		}
+		if spans[0].From < a.LiveFrom {
+			w.doubtHolding(device)
+		}
+	}
+	clear(w.fresh)
+	if a.Horizon < w.horizon { // the clocks have gone back, and those times will be due again
+		for _, marks := range []rule.Marks{w.taken, w.backlog} {
+			for device := range marks {
+				marks.Remove(device, rule.Span{From: a.Horizon, To: math.MaxInt64})
+			}
+		}
+	}
+	w.round, w.due, w.horizon = s.Applied, min(w.due, a.Horizon), a.Horizon
+}
+
+func (w *watch) doubtHolding(device string) {
+	if h, holds := w.holdings[device]; holds {
+		h.Stale = true
+		w.holdings[device] = h
+	}
+}
+
+func (w *watch) doubtHoldings() {
+	for device := range w.holdings {
+		w.doubtHolding(device)
+	}
+}
+
+// eachWatched yields the devices that are the group's own, and may have points that the rule reads.
+func (s *State) eachWatched(w *watch) func(yield func(*device) bool) {
+	return func(yield func(*device) bool) {
+		for r := range s.eachSeries {
+			if r == r.device.series[0] && s.isWatched(w, r.device) && !yield(r.device) {
+				return
+			}
+		}
+	}
+}
+
+func (s *State) isWatched(w *watch, d *device) bool {
+	if t := s.openTransit(); t != nil && t.Round.Before.Of(d.key) != s.group || !s.owns(d) {
+		return false
+	}
+	return w.readsFrom(d) && s.mayLive(d, everyFile)
+}

@@ -1,0 +1,36 @@
+package state
+
+import "github.com/shardline/shardline/internal/model/rule"
+
+//go:generate go tool msgp -file watch_entries.go -o watch_entries_gen.go -io=false -tests=false -unexported
+//msgp:vartuple Watch Evaluate
+
+// Both need cluster.Version7.
+const (
+	kindWatch    byte = 80
+	kindEvaluate byte = 81
+)
+
+// Watch sets the rules whose progress the group keeps. One whose ID has changed begins anew, but keeps its alerts.
+type Watch struct {
+	Version uint64 // of the registry's table; an earlier one does nothing
+	Specs   []rule.Spec
+}
+
+// Evaluate ends and begins rounds of those rules.
+type Evaluate struct {
+	Now    int64     // by the group's clocks
+	Outage rule.Span // in which it may have refused writes
+	Steps  []rule.Step
+}
+
+type storedWatches struct {
+	Version uint64
+	Watches []rule.Watch
+	Beat    int64
+	Outages []rule.Span
+	Untold  int64
+}
+
+func (*Watch) kind() byte    { return kindWatch }
+func (*Evaluate) kind() byte { return kindEvaluate }
