@@ -33,6 +33,7 @@ type Lookups struct {
 	short         []byte   // nil if the part is to be logged as it came
 	rows          bool     // short has some
 	coded         bool     // they may be
+	named         bool     // it has series by their names
 	strings       []string // which short leaves out
 
 	index  uint64
@@ -82,12 +83,8 @@ func (s *State) Lookups(part []byte, known *ProbedFiles) (*Lookups, error) {
 	defer s.mu.RUnlock()
 	short := s.newShortener(len(part))
 	l, err := s.lateLookups(part, 0, known, short)
-	failed := short.failed || err != nil
-	l.coded = short.codes
-	if l.short, l.rows = short.finish(); failed {
+	if short.finish(l); err != nil {
 		l.dropShort()
-	}
-	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", s.group, err)
 	}
 	if err := l.addShelved(s); err != nil {
@@ -159,7 +156,7 @@ func (l *Lookups) dropShort() {
 }
 
 // Encode returns what to log for the part, and sets w.Rows and w.Coded. That has its series' IDs in place of their labels, if its columns
-// are short and the group has all its series. IDs are committed and never reused, so every replica reads them alike.
+// are short and the group has most of its series. IDs are committed and never reused, so every replica reads them alike.
 func (l *Lookups) Encode(w *Write, part []byte) []byte {
 	defer l.dropShort()
 	if w.Rows, w.Coded = l.rows, l.rows && l.coded; l.rows || l.short != nil && len(l.short) < len(part) {

@@ -135,4 +135,4 @@ func (s *State) Fits(names []series.Series, w *Write) bool {
 }
 
 // AllKnown reports whether the part surely has no new series.
-func (l *Lookups) AllKnown() bool { return l.short != nil }
+func (l *Lookups) AllKnown() bool { return l.short != nil && !l.named }

@@ -14,16 +14,16 @@ import (
 
 // The leader reads each column of a part anyway. So it makes the rows, and logs them as the replicas will keep them:
 //
-//	stretch     | size uvarint, above the bits of its form | a numbered part, or a row |
+//	stretch     | size uvarint, above the bits of its form | a part, or a row |
 //	coded row   | ID of the device's first series, uvarint | points uvarint | as in a head.Sequence |
 //	plain row   | ID of the device's first series, uvarint | points uvarint | as for head.ReadPlain | typeBits |
 //
 // The stretches are in the order of the part's columns, and a coded row's columns in the order of their names. So ordinals
-// stay the same.
+// stay the same. A part is numbered, but for a device's columns from a new series on, which keep their names.
 
 // The forms of a stretch. Unless its Write is Coded, they have one bit.
 const (
-	numberedForm = iota
+	partForm = iota
 	plainForm
 	codedForm
 )
@@ -56,7 +56,7 @@ func (w *Write) readStretches(all []stretch, data []byte) []stretch {
 	for len(data) > 0 {
 		tag, n := binary.Uvarint(data)
 		own, form := data[n:][:tag>>formBits(w.Coded)], tag&(1<<formBits(w.Coded)-1)
-		if data = data[n+len(own):]; form == numberedForm {
+		if data = data[n+len(own):]; form == partForm {
 			all = append(all, stretch{part: own})
 			continue
 		}
@@ -93,7 +93,7 @@ func (s *State) bindRows() bool {
 	return true
 }
 
-// shortener makes what the leader logs in place of a part whose series it knows, and whose columns are short.
+// shortener makes what the leader logs in place of a part whose columns are short, and most of whose series it knows.
 type shortener struct {
 	codes    bool  // it may code rows
 	liveFrom int64 // see State.CodeRows
@@ -101,7 +101,11 @@ type shortener struct {
 
 	numbered batch.Numberer // the columns since the last row
 	inStep   bool           // its last is the reader's previous one
-	rows     []byte         // all stretches before those
+	named    batch.Excerpt  // or those
+	nameRoom int            // the bytes that such stretches may still take
+	hasNames bool
+	hasRow   bool
+	rows     []byte // all stretches before those
 	sequence head.Sequence
 	record   []byte
 
@@ -124,6 +128,7 @@ var shorteners = sync.Pool{New: func() any { return new(shortener) }}
 func (s *State) newShortener(partBytes int) *shortener {
 	sh := shorteners.Get().(*shortener)
 	sh.failed, sh.sequence, sh.line.known = false, head.Sequence{}, sh.line.known[:0]
+	sh.nameRoom, sh.hasNames, sh.hasRow = partBytes/2, false, false
 	if from := s.liveFrom.Load(); from == nil {
 		sh.codes = false
 	} else {
@@ -144,10 +149,15 @@ func (s *State) CodeRows(liveFrom int64) {
 // add takes the reader's column. r is what the cursor has found for it.
 func (sh *shortener) add(col *batch.Reader, at *cursor, r *record) {
 	ro, place, times := at.roster, at.place, col.PackedTimes()
-	if r == nil || times == nil { // beside more than a block of points, labels are few bytes
+	if times == nil { // beside more than a block of points, labels are few bytes
 		sh.failed = true
 		return
 	}
+	if r == nil || sh.named.Size() > 0 && !col.NewDevice {
+		sh.addNamed(col)
+		return
+	}
+	sh.endNamed()
 	if col.Repeats || place >= head.MaxPlaces {
 		ro = nil
 	}
@@ -170,6 +180,24 @@ func (sh *shortener) add(col *batch.Reader, at *cursor, r *record) {
 		sh.coder.Add(place, col.Type, nil, col.PackedValues())
 	}
 	sh.inStep, sh.name = ro == nil, col.Name
+}
+
+// addNamed takes a column as it came. A part with many such gains little by rows.
+func (sh *shortener) addNamed(col *batch.Reader) {
+	if sh.failed = !sh.codes || col.Numbered || sh.named.Size() > sh.nameRoom; sh.failed {
+		return
+	}
+	sh.endRow()
+	sh.endNumbered()
+	sh.named.Add(col)
+	sh.inStep, sh.hasNames = false, true
+}
+
+func (sh *shortener) endNamed() {
+	if size := sh.named.Size(); size > 0 {
+		sh.nameRoom, sh.record = sh.nameRoom-size, sh.named.Finish(sh.record[:0])
+		sh.addStretch(sh.record, partForm)
+	}
 }
 
 // takes reports whether the row in the making can have another column of its device.
@@ -232,33 +260,38 @@ func (sh *shortener) beginRecord(points int) []byte {
 }
 
 func (sh *shortener) addRow(record []byte, form uint64) {
-	if sh.record = record; sh.rows == nil {
-		sh.rows = buffers.Get(cap(sh.numbered.Data) * 3 / 2)[:0]
-	}
+	sh.record, sh.hasRow = record, true
 	sh.endNumbered()
 	sh.addStretch(record, form)
 }
 
 func (sh *shortener) addStretch(data []byte, form uint64) {
+	if sh.rows == nil {
+		sh.rows = buffers.Get(cap(sh.numbered.Data) * 3 / 2)[:0]
+	}
 	sh.rows = append(binary.AppendUvarint(sh.rows, uint64(len(data))<<formBits(sh.codes)|form), data...)
 }
 
 func (sh *shortener) endNumbered() {
 	if part := sh.numbered.Data; !sh.numbered.Empty() {
-		sh.addStretch(part, numberedForm)
+		sh.addStretch(part, partForm)
 		sh.numbered = batch.NewNumberer(part)
 	}
 }
 
-// finish ends the shortener's use. It returns stretches, or else one numbered part, in memory for buffers.Put.
-func (sh *shortener) finish() (data []byte, rows bool) {
+// finish ends the shortener's use. It gives l stretches, or else one numbered part, in memory for buffers.Put. It gives
+// nothing if the part is to be logged as it came.
+func (sh *shortener) finish(l *Lookups) {
 	sh.endRow()
-	if data, rows = sh.numbered.Data, sh.rows != nil; rows {
+	sh.endNamed()
+	if l.short, l.rows = sh.numbered.Data, sh.rows != nil; l.rows {
 		sh.endNumbered()
-		buffers.Put(data)
-		data = sh.rows
+		buffers.Put(l.short)
+		l.short = sh.rows
+	}
+	if l.coded, l.named = sh.codes, sh.hasNames; sh.failed || sh.hasNames && !sh.hasRow {
+		l.dropShort()
 	}
 	sh.numbered.Data, sh.rows, sh.name = nil, nil, nil
 	shorteners.Put(sh)
-	return data, rows
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -142,5 +143,39 @@ func TestRowsChangeTypesAsColumnsDo(t *testing.T) {
 				t.Fatalf("after write %d, %v is a %v with %d points", at, view.Series, view.Type, len(view.T))
 			}
 		}
+	}
+}
+
+func TestANewSeriesLeavesOtherDevicesTheirRows(t *testing.T) {
+	names := namesOf(rowPart(0, series.Float, 0))
+	fresh := series.Series{Name: "5b", Device: names[rowFields].Device}
+	var b batch.Builder
+	for i, name := range append(names, fresh) {
+		as := series.Float
+		if name.Device == fresh.Device {
+			as = series.Type(i % 2)
+		}
+		b.AddTyped(name, as, []int64{100, int64(200 + i/5)}, []float64{float64(i), 5}, 1)
+	}
+	part, s, plain := b.Split(1)[0], withRows(), withRows()
+	if l, _ := s.Lookups(part.Data, nil); l.AllKnown() {
+		t.Error("the new series would take no room")
+	}
+	s.commit(s.logged(t, part))
+	plain.commit(Encode(&Write{Checked: plain.Applied}, part.Data))
+	got, _ := s.views(t, s.Applied)
+	if want, _ := plain.views(t, plain.Applied); len(got) != len(names)+1 || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	for _, name := range []series.Series{names[0], names[2*rowFields]} {
+		if r := s.index.find(name); r.device.roster.rows.Empty() || !r.head.Bare() {
+			t.Errorf("%v has no row", name)
+		}
+	}
+
+	old := withRows()
+	old.liveFrom.Store(nil)
+	if l, _ := old.Lookups(part.Data, nil); l.short != nil {
+		t.Error("release 0.6.1 would get stretches with names")
 	}
 }
