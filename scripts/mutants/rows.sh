@@ -23,6 +23,7 @@ mutant rows-tally-forgotten storage/state/sealplan.go 'lastForget < a.Job' 'true
 mutant rows-tally-order storage/head/tally.go 'r.first <= previous.last' 'false' "${lists[@]}"
 mutant rows-loose storage/head/rows.go '!rs.loose.mayHave(span{first, last}) &&' '' "${lists[@]}"
 mutant loan-when-full storage/home/loan.go 'all.bytes >= all.limit' 'all.limit == 0' ./internal/storage/home -run Loans
-mutant rows-named-version storage/state/rowlog.go '!sh.codes || ' '' "${rows[@]}"
-mutant rows-named-room storage/state/memory.go ' && !l.named' '' "${rows[@]}"
-mutant rows-named-step storage/state/rowlog.go 'sh.inStep, sh.hasNames = false, true' 'sh.hasNames = true' "${rows[@]}"
+named=(./internal/storage/state -run ANewSeriesLeaves)
+mutant rows-named-version storage/state/rowlog.go '!sh.codes || ' '' "${named[@]}"
+mutant rows-named-room storage/state/memory.go ' && !l.named' '' "${named[@]}"
+mutant rows-named-step storage/state/rowlog.go 'sh.inStep, sh.hasNames = false, true' 'sh.hasNames = true' "${named[@]}"

@@ -149,15 +149,21 @@ func TestRowsChangeTypesAsColumnsDo(t *testing.T) {
 func TestANewSeriesLeavesOtherDevicesTheirRows(t *testing.T) {
 	names := namesOf(rowPart(0, series.Float, 0))
 	fresh := series.Series{Name: "5b", Device: names[rowFields].Device}
+	for _, id := range []string{"small", "new", "small too"} {
+		names = append(names, series.Series{Name: "0", Device: series.NewDevice(map[string]string{"id": id})})
+	}
 	var b batch.Builder
 	for i, name := range append(names, fresh) {
 		as := series.Float
 		if name.Device == fresh.Device {
 			as = series.Type(i % 2)
 		}
-		b.AddTyped(name, as, []int64{100, int64(200 + i/5)}, []float64{float64(i), 5}, 1)
+		b.AddTyped(name, as, []int64{int64(100 + i/2), 200}, []float64{float64(i), 5}, 1)
 	}
 	part, s, plain := b.Split(1)[0], withRows(), withRows()
+	for _, s := range []script{s, plain} {
+		s.apply(&Begin{Define: []series.Series{names[len(names)-3], names[len(names)-1]}}, nil)
+	}
 	if l, _ := s.Lookups(part.Data, nil); l.AllKnown() {
 		t.Error("the new series would take no room")
 	}
