@@ -90,7 +90,7 @@ func readsOf(route string) (requests []string) {
 		post(`, "functions": ["mean"], "bins": {"of": "price", "width": 1}`)
 	case "/api/v1/export", "/api/v1/states":
 		post("")
-	case "/api/v1/series", "/api/v1/labels", "/api/v1/fields":
+	case "/api/v1/series", "/api/v1/labels", "/api/v1/fields", "/api/v1/devices", "/api/v1/schema":
 		each("GET "+route+"?%s", matches...)
 	case "/api/v1/labels/{name}/values":
 		each("GET /api/v1/labels/site/values?%s", matches...)
