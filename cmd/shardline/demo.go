@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/api/web"
 	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/sql/pgwire"
 	"github.com/shardline/shardline/internal/tools/bench"
 	"github.com/shardline/shardline/internal/tools/demo"
 )
@@ -30,6 +33,7 @@ var demoPanels = []web.Panel{
 
 type demoCommand struct {
 	Port     int          `help:"The first node's HTTP port (default: any that is free)."`
+	SQLPort  int          `name:"sql-port" help:"The port for PostgreSQL's clients (default: any that is free)."`
 	Nodes    int          `default:"4" help:"Nodes to start."`
 	Turbines int          `default:"8" help:"Turbines, on two sites that each have a mast."`
 	History  bench.Length `default:"2d" help:"How much of their past to load."`
@@ -53,6 +57,11 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	if start.Year() < 1970 || end.Year() > 2200 {
 		return errors.New("the demo's history must lie between 1970 and 2200")
 	}
+	listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", c.SQLPort))
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
 	dir, err := os.MkdirTemp("", "shardline-demo-")
 	if err != nil {
 		return err
@@ -94,11 +103,18 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	if c.Until.IsZero() {
 		view.From, view.To, view.Live = "now-6h", "now", 5*time.Second
 	}
-	fmt.Printf("Loaded %.1f million points.\n\nOpen %s\n\nPress Ctrl-C to stop.\n", float64(points)/1e6, web.Link(node.URL, view))
-	if c.Until.IsZero() {
-		keepUp(ctx, farms, end, target.WriteBulk)
+	sql, err := (&sqlCommand{URL: target.Local.URLs(), Memory: 1 << 30}).config()
+	if err != nil {
+		return err
 	}
-	<-ctx.Done()
+	fmt.Printf("Loaded %.1f million points.\n\nOpen %s\n\nFor SQL, run: psql postgresql://%s/demo\n\nPress Ctrl-C to stop.\n",
+		float64(points)/1e6, web.Link(node.URL, view), listener.Addr())
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	if c.Until.IsZero() {
+		writing.Go(func() { keepUp(ctx, farms, end, target.WriteBulk) })
+	}
+	pgwire.Serve(ctx, listener, sql)
 	return nil
 }
 

@@ -33,6 +33,7 @@ type commands struct {
 	Aggregate aggregateCommand `cmd:"" help:"Print exact counts, sums, means, extremes or last values, by window or in all."`
 	States    statesCommand    `cmd:"" help:"Print when each series held which value, or for how long in each window."`
 	Series    seriesCommand    `cmd:"" help:"List series, label names or label values."`
+	SQL       sqlCommand       `cmd:"" name:"sql" help:"Answer SQL over PostgreSQL's protocol, for psql, notebooks and BI tools."`
 	Backup    backupCommand    `cmd:"" help:"Add a snapshot of the whole cluster to a directory or an S3 store, or list, verify and prune those."`
 	Restore   restoreCommand   `cmd:"" help:"Fill an empty cluster from a backup, or bring some points back into a live one."`
 	Standby   standbyCommand   `cmd:"" help:"Have a cluster at a second site follow another's backups, or promote it."`

@@ -95,15 +95,20 @@ func (c *credentials) useSecrets(file []byte) error {
 	return nil
 }
 
+// WithoutForerunners drops the chain of a self-signed certificate, which needs none. A renewal keeps its forerunners there, for clients.
+func WithoutForerunners(cert tls.Certificate) *tls.Certificate {
+	if bytes.Equal(cert.Leaf.RawIssuer, cert.Leaf.RawSubject) {
+		cert.Certificate = cert.Certificate[:1]
+	}
+	return &cert
+}
+
 func (c *credentials) useCertificate(files [][]byte) error {
 	cert, err := tls.X509KeyPair(files[0], files[1])
 	if err != nil {
 		return err
 	}
-	if bytes.Equal(cert.Leaf.RawIssuer, cert.Leaf.RawSubject) {
-		cert.Certificate = cert.Certificate[:1] // it needs no chain; a renewal keeps its forerunners there, for clients
-	}
-	c.certificate.Store(&cert)
+	c.certificate.Store(WithoutForerunners(cert))
 	c.log.Info("using the certificate", "expires", cert.Leaf.NotAfter)
 	return nil
 }

@@ -1,0 +1,28 @@
+package pgwire
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/sql/source"
+)
+
+// SignInTo returns a Config.SignIn for a cluster. The password is the only token that a connection's requests have.
+// Give the client's configuration a Transport, which all connections then share.
+func SignInTo(cluster client.Config, memory source.Memory) func(context.Context, string, string) (func() Snapshot, error) {
+	return func(ctx context.Context, database, password string) (func() Snapshot, error) {
+		own := cluster
+		own.Token = password
+		c, err := client.New(own)
+		if err != nil {
+			return nil, err
+		}
+		cfg := source.Config{Client: c, Database: database, Memory: memory}
+		trial := source.Open(cfg)
+		defer trial.Close()
+		if err := trial.Take(ctx); err != nil {
+			return nil, err
+		}
+		return func() Snapshot { return source.Open(cfg) }, nil
+	}
+}

@@ -1,0 +1,194 @@
+package pgwire
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/shardline/shardline/internal/sql/source"
+	"github.com/shardline/shardline/internal/sql/value"
+)
+
+const (
+	maxMessageBytes = 2 << 20
+	// flushBytes is how much output may wait for more.
+	flushBytes = 64 << 10
+)
+
+// conn is one client's connection. All but running is for its own goroutine.
+type conn struct {
+	server *server
+	ctx    context.Context // ends when the client leaves
+	end    context.CancelCauseFunc
+
+	socket   net.Conn
+	in       *pgproto3.Backend
+	arrivals chan []byte
+	arrived  []byte
+	out      []byte
+	broken   error // why nothing more can be sent
+
+	id      uint32
+	secret  [4]byte
+	running atomic.Pointer[context.CancelCauseFunc] // stops the statement in progress
+
+	user, database string
+	open           func() Snapshot
+	// spare was taken after all the messages that have arrived, so it is fresh enough for any of them.
+	spare Snapshot
+
+	transaction
+	defaults, reported parameters
+	statements         map[string]*statement
+	portals            map[string]*portal
+}
+
+func newConn(ctx context.Context, s *server, socket net.Conn) *conn {
+	c := &conn{server: s, socket: socket, statements: map[string]*statement{}, portals: map[string]*portal{}}
+	c.ctx, c.end = context.WithCancelCause(ctx)
+	return c
+}
+
+func (c *conn) close() {
+	c.end(net.ErrClosed)
+	c.server.forget(c)
+	c.dropSpare()
+	c.closePortals(func(*portal) bool { return true })
+	for name := range c.statements {
+		c.closeStatement(name)
+	}
+}
+
+// listen reads ahead of the messages that are being answered, so that a client's leaving stops its statement.
+func (c *conn) listen() {
+	const readAhead = 8
+	c.arrivals = make(chan []byte, readAhead)
+	c.in = pgproto3.NewBackend(c, io.Discard)
+	c.in.SetMaxBodyLen(maxMessageBytes)
+	go func() {
+		for buffer := make([]byte, 8<<10); ; {
+			n, err := c.socket.Read(buffer)
+			if err != nil {
+				c.end(err)
+				return
+			}
+			select {
+			case c.arrivals <- slices.Clone(buffer[:n]):
+			case <-c.ctx.Done():
+				return
+			}
+		}
+	}()
+}
+
+// Read is how the decoder gets more bytes. The client may be waiting for our output, so that is sent first.
+func (c *conn) Read(into []byte) (int, error) {
+	for len(c.arrived) == 0 {
+		c.dropSpare()
+		if err := c.flush(); err != nil {
+			return 0, err
+		}
+		select {
+		case c.arrived = <-c.arrivals:
+		case <-c.expirePortals():
+		case <-c.ctx.Done():
+			return 0, net.ErrClosed
+		}
+	}
+	n := copy(into, c.arrived)
+	c.arrived = c.arrived[n:]
+	return n, nil
+}
+
+func (c *conn) receive() (pgproto3.FrontendMessage, error) {
+	message, err := c.in.Receive()
+	if _, tooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); tooLong {
+		return nil, value.Errorf(value.ProgramLimitExceeded, "the message is too long: %v", err)
+	} else if err != nil {
+		return nil, value.Errorf(value.ProtocolViolation, "%v", err)
+	}
+	return message, nil
+}
+
+func (c *conn) send(message pgproto3.BackendMessage) {
+	out, err := message.Encode(c.out)
+	if err != nil {
+		c.broken = err
+		return
+	}
+	c.out = out
+}
+
+func (c *conn) flush() error {
+	if c.broken == nil && len(c.out) > 0 {
+		_ = c.socket.SetWriteDeadline(time.Now().Add(c.server.Idle)) // a failure shows in Write
+		_, c.broken = c.socket.Write(c.out)
+	}
+	if c.out = c.out[:0]; cap(c.out) > 2*flushBytes {
+		c.out = nil
+	}
+	return c.broken
+}
+
+func (c *conn) flushIfFull() error {
+	if len(c.out) < flushBytes {
+		return c.broken
+	}
+	return c.flush()
+}
+
+func response(severity string, err error) *pgproto3.ErrorResponse {
+	e := source.AsSQLError(err)
+	clean := func(s string) string { return strings.ToValidUTF8(strings.ReplaceAll(s, "\x00", `\x00`), "\uFFFD") }
+	return &pgproto3.ErrorResponse{
+		Severity: severity, SeverityUnlocalized: severity, Code: string(e.Code), Message: clean(e.Message), Hint: clean(e.Hint), Position: int32(e.Position),
+	}
+}
+
+func (c *conn) warn(code value.Code, message string) {
+	c.send((*pgproto3.NoticeResponse)(response("WARNING", &value.Error{Code: code, Message: message})))
+}
+
+// fatal says why the connection ends.
+func (c *conn) fatal(err error) {
+	c.send(response("FATAL", err))
+	_ = c.flush() // the client may have left
+}
+
+// stoppably runs some of a statement's work, which stop must end. A cancel request or statement_timeout may then call that.
+func (c *conn) stoppably(ctx context.Context, stop context.CancelCauseFunc, work func() error) error {
+	c.running.Store(&stop)
+	defer c.running.Store(nil)
+	if limit := c.current.timeout(); limit > 0 {
+		timer := time.AfterFunc(limit, func() { stop(value.Errorf(value.QueryCanceled, "canceling statement due to statement timeout")) })
+		defer timer.Stop()
+	}
+	err := work()
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// snapshot returns one that the caller must close.
+func (c *conn) snapshot() Snapshot {
+	s := c.spare
+	if c.spare = nil; s == nil {
+		s = c.open()
+	}
+	return s
+}
+
+func (c *conn) dropSpare() {
+	if c.spare != nil {
+		c.spare.Close()
+		c.spare = nil
+	}
+}
