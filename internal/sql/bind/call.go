@@ -78,6 +78,9 @@ func forbid(exprs []tree.Expr, clause string, kinds ...tree.Kind) {
 func (b *binder) call(e *syntax.Call, s *scope) column {
 	b.step(1)
 	args := e.Args
+	if e.IsOperator && len(args) == 2 && rowOf(args[0]) != nil && rowOf(args[1]) != nil {
+		return column{expr: b.compareRows(e.Name, rowOf(args[0]), rowOf(args[1]), s)}
+	}
 	if e.WithinGroup {
 		args = append([]syntax.Expr{e.Order[0].Expr}, args...)
 	}

@@ -100,7 +100,12 @@ func literal(e *syntax.Literal) tree.Expr {
 
 func (b *binder) form(e *syntax.Form, s *scope) tree.Expr {
 	name := strings.ToUpper(string(e.Kind))
-	if e.Kind == syntax.In {
+	switch {
+	case e.Kind == syntax.Row:
+		refuse("a row of several values, except in a comparison with another or in IN,")
+	case e.Kind == syntax.In && rowOf(e.Args[0]) != nil:
+		return b.rowInList(rowOf(e.Args[0]), e.Args[1:], s)
+	case e.Kind == syntax.In:
 		return b.inList(e.Args[0], e.Args[1:], s)
 	}
 	allowed := s.allowed
@@ -258,8 +263,11 @@ func (b *binder) quantifiedArray(op string, all bool, left, array tree.Expr) tre
 }
 
 func (b *binder) quantified(e *syntax.Quantified, s *scope) tree.Expr {
-	left := b.expr(e.Left, s)
 	q, ok := e.Right.(*syntax.Select)
+	if row := rowOf(e.Left); row != nil && ok && e.Op == "=" && !e.All {
+		return b.rowInQuery(row, q, s)
+	}
+	left := b.expr(e.Left, s)
 	if !ok {
 		return b.quantifiedArray(e.Op, e.All, left, b.expr(e.Right, s))
 	}

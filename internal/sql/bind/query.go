@@ -77,6 +77,9 @@ func (b *binder) withQueries(with []syntax.Named, outer *scope) *scope {
 			fail(duplicateAlias, "WITH query name %q specified more than once", w.Name)
 		}
 		q := &namedQuery{name: w.Name, result: b.resolved(b.query(w.Query, s)).renamed(w.Alias)}
+		if w.Materialized {
+			q.node = &tree.Limit{Input: q.node} // below which no condition moves
+		}
 		if q.correlated = len(tree.FreeSlots(q.node)) > 0; !q.correlated {
 			b.with = append(b.with, q.node)
 			q.node = &tree.WithScan{Index: len(b.with) - 1, Name: w.Name, Of: q.node.Types()}

@@ -115,6 +115,7 @@ func (b *binder) column(ref *syntax.Column, s *scope) column {
 		if c := named(t.columns, ref.Name, ref.Position); c != nil {
 			return b.seenFrom(s, at, *c)
 		}
+		refuseSystemColumn(ref.Name)
 		failAt(ref.Position, value.UndefinedColumn, "column %s.%s does not exist", ref.Table, ref.Name)
 	}
 	isTable := false
@@ -127,8 +128,15 @@ func (b *binder) column(ref *syntax.Column, s *scope) column {
 	if isTable {
 		refuse("a whole row as one value")
 	}
+	refuseSystemColumn(ref.Name)
 	failAt(ref.Position, value.UndefinedColumn, "column %q does not exist", ref.Name)
 	return column{}
+}
+
+func refuseSystemColumn(name string) {
+	if slices.Contains([]string{"ctid", "tableoid", "xmin", "xmax", "cmin", "cmax"}, name) {
+		refuse("the system column %s", name)
+	}
 }
 
 // seenFrom returns a column of the scope at, as an expression in the scope s.

@@ -141,6 +141,7 @@ func (k *block) window(input tree.Node) tree.Node {
 		if _, placed := positions[first]; placed {
 			continue
 		}
+		k.step(width) // each node copies every column
 		node := &tree.Window{Input: input, Partition: c.partition, Order: c.order}
 		for i, other := range k.windowCalls {
 			if sameWindow(c, other) {

@@ -114,12 +114,20 @@ func (r *run) callOf(c *tree.Call) evaluator {
 	if !slices.ContainsFunc(c.Func.Params, isLong) && !isLong(c.Func.Result) {
 		return eval
 	}
-	return func(in row) (value.Value, error) { // such a call can be slow, and a row may have many
+	// Such a call can be slow, and its result large. A statement may have very many, each of whose results is held until its next.
+	largest := 256
+	return func(in row) (value.Value, error) {
 		v, err := eval(in)
-		if err == nil {
-			err = r.worked(16)
+		if err != nil {
+			return v, err
 		}
-		return v, err
+		if bytes := v.Bytes(); bytes > largest {
+			if err := r.lasting.take(bytes - largest); err != nil {
+				return v, err
+			}
+			largest = bytes
+		}
+		return v, r.worked(16 + largest/64)
 	}
 }
 

@@ -127,6 +127,16 @@ type output struct {
 	values []value.Value
 	rows   []row
 	count  int
+
+	long  []int // the places of values that are made here, and may be large
+	bytes int
+}
+
+// computes says that the values at a place are made for this output.
+func (o *output) computes(place int, of value.Type) {
+	if isLong(of) {
+		o.long = append(o.long, place)
+	}
 }
 
 // next returns the room for another row, which holds any values. keep adds it to the batch.
@@ -140,7 +150,10 @@ func (o *output) next() row {
 }
 
 func (o *output) keep() error {
-	if o.count++; o.count < batchRows && o.count*o.width < batchValues {
+	for _, place := range o.long {
+		o.bytes += o.values[o.count*o.width+place].Bytes()
+	}
+	if o.count++; o.count < batchRows && o.count*o.width < batchValues && o.bytes < batchBytes {
 		return nil
 	}
 	return o.flush()
@@ -151,7 +164,7 @@ func (o *output) flush() error {
 	for i := range o.count {
 		o.rows = append(o.rows, o.values[i*o.width:(i+1)*o.width])
 	}
-	o.count = 0
+	o.count, o.bytes = 0, 0
 	return o.emit(o.rows)
 }
 

@@ -165,6 +165,10 @@ func (r *run) emitAll(rows []row, emit sink) error {
 	return nil
 }
 
+func isEnd(err error) bool {
+	return err == io.EOF //nolint:errorlint // an error that only wraps EOF, as of a broken connection, is a failure
+}
+
 func (r *run) drain(rows tree.Rows, emit sink) error {
 	defer rows.Close()
 	for {
@@ -172,7 +176,7 @@ func (r *run) drain(rows tree.Rows, emit sink) error {
 			return err
 		}
 		batch, err := rows.Next(r.call)
-		if err == io.EOF { // an error that only wraps EOF is a failure
+		if isEnd(err) {
 			return nil
 		}
 		if err == nil {

@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"io"
 	"math"
 	"slices"
 
@@ -86,33 +85,19 @@ func (r *run) selector(e tree.Expr) selector {
 
 func (r *run) project(from tree.Node, exprs []tree.Expr) source {
 	input, t, out := r.node(from), r.tuple(exprs), &output{width: len(exprs)}
-	var long []int // the places of values that may be made here, and large
 	for _, c := range t.computed {
-		if isLong(exprs[c.place].Type()) {
-			long = append(long, c.place)
-		}
+		out.computes(c.place, exprs[c.place].Type())
 	}
 	return func(emit sink) error {
 		return input(func(batch []row) error {
-			return out.fill(emit, func() error {
-				bytes := 0
-				for _, in := range batch {
-					err := t.compute(in)
-					if err != nil {
-						return err
-					}
-					copy(out.next(), t.values)
-					for _, place := range long {
-						bytes += t.values[place].Bytes()
-					}
-					if err = out.keep(); err == nil && bytes > batchBytes {
-						bytes, err = 0, out.flush()
-					}
-					if err != nil {
-						return err
+			return out.fill(emit, func() (err error) {
+				for i := 0; i < len(batch) && err == nil; i++ {
+					if err = t.compute(batch[i]); err == nil {
+						copy(out.next(), t.values)
+						err = out.keep()
 					}
 				}
-				return nil
+				return err
 			})
 		})
 	}
@@ -245,7 +230,7 @@ func (e *expansion) next() (_ row, ok bool, err error) {
 		if err = e.cancelled(); err != nil || e.rows == nil {
 			return e.nulls, false, err
 		}
-		if e.batch, err = e.rows.Next(e.call); err == io.EOF { // an error that only wraps EOF is a failure
+		if e.batch, err = e.rows.Next(e.call); isEnd(err) {
 			e.close()
 		} else if err != nil {
 			return nil, false, err

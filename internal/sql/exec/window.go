@@ -30,6 +30,7 @@ func (r *run) window(n *tree.Window) source {
 	width, out := len(n.Input.Types()), &output{width: len(n.Types())}
 	calls := make([]*windowCall, len(n.Calls))
 	for i, c := range n.Calls {
+		out.computes(width+i, c.Func.Result)
 		calls[i] = &windowCall{run: r, aggregator: r.aggregator(c.AggregateCall), eachArg: r.exprs(c.Args), frame: r.frame(c, byOrder), held: r.newAccount()}
 	}
 	emitPartition := func(p *partition) (err error) {

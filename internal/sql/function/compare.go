@@ -118,7 +118,7 @@ func IsDistinct(equal *tree.Call) tree.Expr {
 
 // NullIf makes `nullif(a, b)` of the call `a = b`.
 func NullIf(equal *tree.Call) tree.Expr {
-	return call("nullif", equal.Args[0].Type(), true, equal.Args, func(s *value.Settings, a []value.Value) (value.Value, error) {
+	return call(tree.NullIf, equal.Args[0].Type(), true, equal.Args, func(s *value.Settings, a []value.Value) (value.Value, error) {
 		if a[0].IsNull() || a[1].IsNull() {
 			return a[0], nil
 		}

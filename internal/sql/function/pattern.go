@@ -10,8 +10,11 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// maxPatternBytes bounds the time of one match, which cannot be cancelled.
-const maxPatternBytes = 64 << 10
+// A match cannot be cancelled, and its time may grow with the pattern's length times the text's.
+const (
+	maxPatternBytes = 1 << 20
+	maxMatchSteps   = 1 << 26
+)
 
 func (t table) addPatterns() {
 	const text = value.Text
@@ -38,6 +41,13 @@ type pattern struct {
 	sameMatch, sameGroups bool
 }
 
+func (p *pattern) check(text string) error {
+	if len(p.String())*len(text) > maxMatchSteps {
+		return value.Unsupported("matching so long a text with so long a pattern")
+	}
+	return nil
+}
+
 func matcher(compile func(string) (*pattern, error), want bool) func() tree.Body {
 	return func() tree.Body {
 		compile := lastResult(compile)
@@ -52,6 +62,9 @@ func matcher(compile func(string) (*pattern, error), want bool) func() tree.Body
 				return value.Null, err
 			}
 			if text := a[0].Text(); p != lastPattern || text != lastText { // a label is the same for many rows
+				if err := p.check(text); err != nil {
+					return value.Null, err
+				}
 				lastPattern, lastText, matched = p, text, p.MatchString(text)
 			}
 			return value.NewBool(matched == want), nil
@@ -244,6 +257,9 @@ func newExtractor() tree.Body {
 	compile := lastResult(compileLocating)
 	return func(_ *value.Settings, a []value.Value) (value.Value, error) {
 		p, err := compile("c" + a[1].Text())
+		if err == nil {
+			err = p.check(a[0].Text())
+		}
 		if err != nil {
 			return value.Null, err
 		}
@@ -267,6 +283,9 @@ func newReplacer() tree.Body {
 			letterCase = "i"
 		}
 		p, err := compile(letterCase + a[1].Text())
+		if err == nil {
+			err = p.check(text)
+		}
 		if err != nil {
 			return value.Null, err
 		}

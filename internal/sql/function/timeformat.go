@@ -49,22 +49,32 @@ var numberFields = map[string]struct {
 var nameFields = map[string]struct {
 	layout string
 	width  int
-}{"Month": {"January", 9}, "Mon": {"Jan", 3}, "Day": {"Monday", 9}, "Dy": {"Mon", 3}, "AM": {"PM", 2}, "PM": {"PM", 2}}
+}{"MONTH": {"January", 9}, "MON": {"Jan", 3}, "DAY": {"Monday", 9}, "DY": {"Mon", 3}, "AM": {"PM", 2}, "PM": {"PM", 2}}
+
+// unpadded begins a field that has no leading zeros or trailing spaces.
+const unpadded = "FM"
+
+var joinedFields = map[string][]string{"YYYYMM": {"YYYY", "MM"}, "YYYYMMDD": {"YYYY", "MM", "DD"}, "HH24MI": {"HH24", "MI"}, "HH24MISS": {"HH24", "MI", "SS"}}
 
 // templatePart is a quoted text, a sign, or a whole run of letters and digits. So no field is taken for the start of a longer one.
-var templatePart = regexp.MustCompile(`^(?:"[^"\\]*"|[-/:. ]|[A-Za-z0-9]+)`)
+var templatePart = regexp.MustCompile(`^(?:"[^"\\]*"|[-/:., _]|[A-Za-z0-9]+)`)
 
 // parseTemplate divides a template into fields, signs and quoted texts.
 func parseTemplate(template string) ([]string, error) {
 	var parts []string
 	for rest := template; rest != "" && len(template) < 1000; {
 		part := templatePart.FindString(rest)
-		_, isNumber := numberFields[part]
-		_, isName := nameFields[part]
+		field := strings.TrimPrefix(part, unpadded)
+		_, isNumber := numberFields[upper(field)]
+		_, isName := nameFields[upper(field)]
+		inOneCase := field == upper(field) || field == lower(field)
 		switch {
-		case part == "YYYYMMDD":
-			parts = append(parts, "YYYY", "MM", "DD")
-		case isNumber || isName || part != "" && !isLetter(rune(part[0])) && !isDigit(rune(part[0])):
+		case joinedFields[part] != nil:
+			parts = append(parts, joinedFields[part]...)
+		case isNumber && inOneCase && (field == part || !strings.HasSuffix(upper(field), "S")):
+			parts = append(parts, upper(part))
+		case isName && (inOneCase || field == capitalize(field) && !strings.HasSuffix(field, "m")),
+			part != "" && !isLetter(rune(part[0])) && !isDigit(rune(part[0])):
 			parts = append(parts, part)
 		default:
 			return nil, value.Unsupported("the template %q", template)
@@ -87,17 +97,34 @@ func timeFormatter(of value.Type) func() tree.Body {
 			}
 			var out []byte
 			for _, part := range parts {
-				if number, ok := numberFields[part]; ok {
-					out = fmt.Appendf(out, "%0*d", number.digits, number.of(t))
-				} else if name, ok := nameFields[part]; ok {
-					out = fmt.Appendf(out, "%-*s", name.width, t.Format(name.layout))
-				} else {
-					out = append(out, strings.Trim(part, `"`)...)
-				}
+				out = appendField(out, part, t)
 			}
 			return value.NewText(string(out)), err
 		}
 	}
+}
+
+func appendField(out []byte, part string, t time.Time) []byte {
+	field, bare := strings.CutPrefix(part, unpadded)
+	number, isNumber := numberFields[field]
+	name, isName := nameFields[upper(field)]
+	if bare {
+		number.digits, name.width = 0, 0
+	}
+	switch {
+	case isNumber:
+		return fmt.Appendf(out, "%0*d", number.digits, number.of(t))
+	case !isName:
+		return append(out, strings.Trim(part, `"`)...)
+	}
+	word := t.Format(name.layout)
+	switch field {
+	case upper(field):
+		word = upper(word)
+	case lower(field):
+		word = lower(word)
+	}
+	return fmt.Appendf(out, "%-*s", name.width, word)
 }
 
 // timeReader reads only a text that the template would write. PostgreSQL makes something of many more.

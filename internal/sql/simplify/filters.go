@@ -3,6 +3,7 @@ package simplify
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/sql/function"
 	"github.com/shardline/shardline/internal/sql/tree"
 )
 
@@ -58,10 +59,59 @@ func pushIntoJoin(j *tree.Join, where []tree.Expr) tree.Node {
 		right, where = divide(where, onRight)
 		left, on = divide(on, onLeft)
 	}
+	toLeft, toRight := implied(right, on), implied(left, on)
+	if j.Kind != tree.LeftJoin {
+		left = append(left, toLeft...)
+	}
+	if j.Kind != tree.RightJoin {
+		right = append(right, toRight...)
+	}
 	for i, e := range right {
 		right[i] = tree.Shift(e, -leftWidth)
 	}
 	return filtered(&tree.Join{Kind: j.Kind, Left: pushDown(j.Left, left), Right: pushDown(j.Right, right), On: on, Lateral: j.Lateral}, where)
+}
+
+// implied carries comparisons of a column with constants over to the column that a join equates with it.
+// So a range of times on one side narrows the scan of the other too.
+func implied(conditions, on []tree.Expr) (carried []tree.Expr) {
+	for _, e := range conditions {
+		from := comparedColumn(e)
+		for _, link := range on {
+			sides, ok := tree.Called(link, "=")
+			for i := 0; ok && from != nil && i < 2 && len(carried) < maxMovedSize; i++ {
+				x, _ := sides[i].(*tree.Column)
+				y, _ := sides[1-i].(*tree.Column)
+				if x != nil && y != nil && *x == *from && x.Of == y.Of {
+					carried = append(carried, tree.MapColumns(e, func(*tree.Column) tree.Expr { return y }))
+				}
+			}
+		}
+	}
+	return carried
+}
+
+// comparedColumn returns the column that a condition compares with something that reads no row, or nil.
+func comparedColumn(e tree.Expr) *tree.Column {
+	var op *tree.Function
+	switch e := e.(type) {
+	case *tree.Call:
+		op = e.Func
+	case *tree.Quantified:
+		op = e.Op
+	default:
+		return nil
+	}
+	if _, ok := function.Outcomes(op); !ok || tree.Has[*tree.Subquery](e) {
+		return nil
+	}
+	sides := tree.Operands(e)
+	for i, side := range sides {
+		if c, ok := side.(*tree.Column); ok && !tree.Has[*tree.Column](sides[1-i]) {
+			return c
+		}
+	}
+	return nil
 }
 
 func filtered(n tree.Node, where []tree.Expr) tree.Node {
@@ -77,12 +127,21 @@ func conjuncts(conditions []tree.Expr) (all []tree.Expr) {
 	for _, e := range conditions {
 		if args, ok := tree.Called(e, tree.And); ok {
 			all = append(all, conjuncts(args)...)
-		} else if v, _ := constant(e); !v.Bool() {
+		} else if c, ok := e.(*tree.Case); ok && isTrue(c.Then[0]) && !mayBeTrue(c.Else) && !slices.ContainsFunc(c.Then[1:], mayBeTrue) {
+			all = append(all, conjuncts(c.When[:1])...)
+		} else if !isTrue(e) {
 			all = append(all, e)
 		}
 	}
 	return all
 }
+
+func isTrue(e tree.Expr) bool {
+	v, _ := constant(e)
+	return v.Bool()
+}
+
+func mayBeTrue(e tree.Expr) bool { return isVariable(e) || isTrue(e) }
 
 func divide(exprs []tree.Expr, test func(tree.Expr) bool) (passed, rest []tree.Expr) {
 	for _, e := range exprs {

@@ -2,7 +2,6 @@ package simplify
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/shardline/shardline/internal/sql/function"
@@ -18,8 +17,12 @@ type folder struct {
 	ctx      context.Context
 	settings *value.Settings
 	params   []value.Value
-	made     int
-	err      error // the first that PostgreSQL would raise while planning
+	// stable is set for the last pass, which also computes calls such as now(). PostgreSQL leaves those until it runs,
+	// so their errors wait for a row, and their results spare no other operand from being computed.
+	stable bool
+
+	made, failures int
+	err            error // the first that PostgreSQL would raise while planning
 }
 
 func (f *folder) node(n tree.Node) tree.Node {
@@ -41,8 +44,29 @@ func isNull(e tree.Expr) bool {
 
 func boolean(b bool) tree.Expr { return &tree.Const{Value: value.NewBool(b), Of: value.Bool} }
 
+func isVariable(e tree.Expr) bool {
+	_, ok := constant(e)
+	return !ok
+}
+
 func (f *folder) expr(e tree.Expr) tree.Expr {
+	failures := f.failures
+	if _, isSubquery := e.(*tree.Subquery); f.stable && !isSubquery {
+		if e = tree.MapOperands(e, f.expr); slices.ContainsFunc(tree.Operands(e), isVariable) {
+			return e
+		}
+	}
+	folded := f.simplified(e)
+	if f.failures > failures && !f.stable {
+		return e // so the call that failed is still there for the next pass
+	}
+	return folded
+}
+
+func (f *folder) simplified(e tree.Expr) tree.Expr {
 	switch e := e.(type) {
+	case *tree.Quantified:
+		return f.quantified(tree.MapOperands(e, f.expr).(*tree.Quantified))
 	case *tree.Param:
 		return &tree.Const{Value: f.params[e.Number-1], Of: e.Of}
 	case *tree.Case:
@@ -70,6 +94,9 @@ func (f *folder) call(c *tree.Call) tree.Expr {
 	if !c.Func.TakesNulls && slices.ContainsFunc(c.Args, isNull) {
 		return &tree.Const{Of: c.Type()}
 	}
+	if c.Func.Name == tree.NullIf && slices.ContainsFunc(c.Args, isNull) {
+		return c.Args[0]
+	}
 	args := make([]value.Value, len(c.Args))
 	for i, arg := range c.Args {
 		var ok bool
@@ -77,7 +104,7 @@ func (f *folder) call(c *tree.Call) tree.Expr {
 			return c
 		}
 	}
-	if f.made > maxFoldedBytes || f.ctx.Err() != nil {
+	if c.Func.Stable && !f.stable || c.Func.Eval == nil && c.Func.NewEval == nil || f.made > maxFoldedBytes || f.ctx.Err() != nil {
 		return c
 	}
 	v, err := c.Func.Body()(f.settings, args)
@@ -85,10 +112,29 @@ func (f *folder) call(c *tree.Call) tree.Expr {
 		f.made += v.Bytes()
 		return &tree.Const{Value: v, Of: c.Type()}
 	}
-	if e := (*value.Error)(nil); f.err == nil && !c.Func.Stable && errors.As(err, &e) && e.Code != value.FeatureNotSupported {
+	if f.failures++; f.err == nil && !f.stable {
 		f.err = err
 	}
 	return c
+}
+
+// quantified folds ANY or ALL of constants, as the OR or AND of its comparisons.
+func (f *folder) quantified(q *tree.Quantified) tree.Expr {
+	array, ok := constant(q.Array)
+	switch {
+	case !ok || isVariable(q.Left):
+		return q
+	case array.IsNull():
+		return &tree.Const{Of: value.Bool}
+	}
+	var tests []tree.Expr
+	for _, element := range array.Array() {
+		tests = append(tests, &tree.Call{Func: q.Op, Args: []tree.Expr{q.Left, &tree.Const{Value: element, Of: q.Op.Params[1]}}})
+	}
+	if q.All {
+		return f.expr(function.And(tests...))
+	}
+	return f.expr(function.Or(tests...))
 }
 
 // connective folds AND or OR, and takes in the arguments of others of its kind.

@@ -19,6 +19,8 @@ func Tree(ctx context.Context, root tree.Node, settings *value.Settings, params 
 	root = pruneAll(pushDown(f.node(root), nil))
 	f.err = nil // a constant that failed in a column that is now gone does not count
 	root = f.node(root)
+	f.stable = true
+	root = f.node(root)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

@@ -119,21 +119,30 @@ func Run(ctx context.Context, catalog tree.Catalog, s Statement, rewrites ...Rew
 	return a
 }
 
-// Bind parses and binds one query that has no parameters.
-func Bind(ctx context.Context, catalog tree.Catalog, text string, settings *value.Settings) (tree.Query, error) {
+// Parse parses one query.
+func Parse(text string) (*syntax.Select, error) {
 	commands, err := syntax.Parse(text)
 	if err != nil {
-		return tree.Query{}, err
+		return nil, err
 	}
 	if len(commands) == 1 {
 		switch c := commands[0].(type) {
 		case *syntax.Refused:
-			return tree.Query{}, c.Err
+			return nil, c.Err
 		case *syntax.Select:
-			return bind.Bind(ctx, c, catalog, settings, nil, nil)
+			return c, nil
 		}
 	}
-	return tree.Query{}, value.Unsupported("anything but one query")
+	return nil, value.Unsupported("anything but one query")
+}
+
+// Bind parses and binds one query that has no parameters.
+func Bind(ctx context.Context, catalog tree.Catalog, text string, settings *value.Settings) (tree.Query, error) {
+	q, err := Parse(text)
+	if err != nil {
+		return tree.Query{}, err
+	}
+	return bind.Bind(ctx, q, catalog, settings, nil, nil)
 }
 
 func read(ctx context.Context, rows tree.Rows, columns []value.Column, settings *value.Settings) Answer {

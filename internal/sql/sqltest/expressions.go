@@ -41,7 +41,7 @@ var literals = map[byte]string{
 	'T': "'T1'; 'T2'; 'T10'; 'north'; 'south'; 'ok'; ''; 'Æ4'",
 	'N': "0; 1; 3; 5.5; 10; 12.125; 50; (-1)",
 	'M': "'2024-03-31 01:00Z'; '2024-03-30'; '2024-03-31 00:59:59.999999Z'; '2024-11-03 00:30'; '2024-11-03 05:00Z'; '2024-06-01'; '2024-11-04 12:00'",
-	'F': `'YYYY-MM-DD HH24:MI:SS.US'; 'IYYY-"W"IW'; 'Dy DD Mon YY, HH12 AM'; 'Month Day Q DDD MS'; 'YYYYMMDD'`,
+	'F': `'YYYY-MM-DD HH24:MI:SS.US'; 'IYYY-"W"IW'; 'Dy DD Mon YY, HH12 AM'; 'Month Day Q DDD MS'; 'YYYYMMDD_HH24MI'; 'FMDay, FMDD FMMonth yyyy mm'; 'MON dy pm FMHH FMMI hh24'`,
 	'Y': "int2; int4; int8; numeric; real; float8; text; varchar(3); numeric(6,2); bool; date; time; timestamp; timestamptz; interval",
 }
 
@@ -66,7 +66,8 @@ var templates = map[byte]string{
 		`regexp_replace($t, $R, '<\1\&>'); regexp_replace($t, $R, '-', 'gi'); (ARRAY[$t, $t])[$i]; array_to_string(string_to_array($t, $t), '/'); $z::time::text; ARRAY[$f, $i]::text; ($?::$Y)::text`,
 	'b': "($i $C $i); ($f $C $f); ($f $C $N); ($n $C $f); ($t $C $t); ($t $C $T); ($z $C $z); ($z $C $M); ($l $C $l); ($v $C $v); ($d $C $z); ($b AND $b); ($b OR $b); (NOT $b);" +
 		"($t IS NULL); ($f IS NOT NULL); ($b IS NOT TRUE); ($t IS DISTINCT FROM $t); ($t LIKE $L); ($t NOT ILIKE $L); ($t ~ $R); ($t !~* $R); ($t IN ($T, $T)); ($t NOT IN ($T, $t));" +
-		"($i IN ($i, $n, NULL)); ($f BETWEEN $N AND $N); ($z NOT BETWEEN $M AND $M); ($t = ANY (ARRAY[$t, $T])); ($f > ALL (ARRAY[$f, $N]))" +
+		"($i IN ($i, $n, NULL)); ($f BETWEEN $N AND $N); ($z NOT BETWEEN $M AND $M); ($t = ANY (ARRAY[$t, $T])); ($f > ALL (ARRAY[$f, $N]));" +
+		"(($t, $f) $C ($t, $f)); (($t, $i) IN (($T, $N), ($t, $i)))" +
 		" | ($r $C $n); ($l $C $f); ($h $C $l); ($s $C $z); ($b $C $b); ($b IS UNKNOWN); $i::bool; $t::bool; starts_with($t, $t); ($t LIKE $t); ($t LIKE $L ESCAPE '_');" +
 		"($i BETWEEN SYMMETRIC $i AND $f); ($f IN ($N, $N)); ($r IN (0.1, 1.5)); (ARRAY[$i, $i] && ARRAY[$i]); (ARRAY[$t, $t] $C ARRAY[$t]); ($z::time $C '02:00')",
 	'z': "date_trunc($U, $z); date_bin($W, $z, $O); ($z + $v); ($z - $v); date_trunc($U, $z, $Z); ($s AT TIME ZONE $Z); $d::timestamptz; $s::timestamptz" +

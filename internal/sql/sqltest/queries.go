@@ -201,7 +201,11 @@ func (g *Generator) selectFrom(from relation, depth int, outer []field, letters 
 	if outer != nil && g.chance(80) {
 		where = append(where, g.link(from.fields, outer))
 	}
-	if g.chance(40) {
+	if g.chance(20) {
+		letter := g.letterOf("tfz")
+		where = append(where, g.column(letter, from.fields)+g.fill(" $C $"+string(letter), nil, 0))
+	}
+	if g.chance(30) {
 		where = append(where, g.expr('b', slices.Concat(from.fields, outer), 2))
 	}
 	if depth > 0 && g.chance(20) {
@@ -244,6 +248,10 @@ func (g *Generator) subqueryTest(fields []field) string {
 		outer = fields
 	}
 	letter := g.letterOf("ftz")
+	if g.chance(25) {
+		row := g.column('t', fields) + ", " + g.column(letter, fields)
+		return fmt.Sprintf("(%s) %s (%s)", row, g.oneOf("IN; NOT IN"), g.block(0, outer, []byte{'t', letter}, false).sql)
+	}
 	q := g.block(0, outer, []byte{letter}, false).sql
 	if g.chance(30) {
 		return g.oneOf("EXISTS; NOT EXISTS") + " (" + q + ")"

@@ -35,6 +35,8 @@ var levels = map[string]level{
 func (p *parser) nextLevel() level {
 	t := p.peek()
 	switch known := levels[t.spelling()]; {
+	case known != noOperator && t.kind == wordToken && p.inSelectList && !strings.HasSuffix(t.text, "null") && p.endsTarget(p.at+1):
+		p.refuse("this keyword as a name without AS")
 	case known != noOperator:
 		return known
 	case t.kind == operatorToken, p.is("operator", "("):

@@ -27,7 +27,7 @@ func (p *parser) primary() Expr {
 	case p.is("("):
 		exprs := inParentheses(p, p.exprs)
 		if len(exprs) > 1 {
-			p.refuse("a row of several values")
+			return form(Row, exprs...)
 		}
 		return p.parts(exprs[0])
 	}

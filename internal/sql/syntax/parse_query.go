@@ -84,7 +84,7 @@ func (p *parser) limit() Expr {
 func (p *parser) namedQuery() Named {
 	n := Named{Alias: p.aliasWithColumns()}
 	p.expect("as")
-	if !p.accept("materialized") {
+	if n.Materialized = p.accept("materialized"); !n.Materialized {
 		p.accept("not", "materialized")
 	}
 	n.Query = inParentheses(p, p.query)
@@ -126,7 +126,7 @@ func (p *parser) block() *Block {
 	} else {
 		b.Distinct = p.acceptOne(" all distinct ") == "distinct"
 	}
-	if b.Distinct || b.DistinctOn != nil || !p.atStatementEnd() && !p.is(")") && !clauseWords.has(p.peek().spelling()) {
+	if b.Distinct || b.DistinctOn != nil || !p.endsTarget(p.at) {
 		b.Targets = list(p, p.target)
 	}
 	if p.accept("from") {
@@ -154,7 +154,14 @@ func (p *parser) block() *Block {
 	return b
 }
 
+func (p *parser) endsTarget(index int) bool {
+	t := p.tokenAt(index)
+	return t.kind == endToken || (" ; , )" + clauseWords).has(t.spelling())
+}
+
 func (p *parser) target() Target {
+	defer func(before bool) { p.inSelectList = before }(p.inSelectList)
+	p.inSelectList = true
 	if p.is("*") {
 		return Target{Expr: &Column{Position: p.next().position}}
 	}

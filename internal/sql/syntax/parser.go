@@ -53,6 +53,8 @@ type parser struct {
 	tokens []token
 	at     int
 	depth  int
+	// inSelectList says that a keyword such as AND is a column's name if nothing follows it.
+	inSelectList bool
 }
 
 func (p *parser) tryStatement() (command Command, failure *value.Error) {
@@ -64,7 +66,7 @@ func (p *parser) tryStatement() (command Command, failure *value.Error) {
 			}
 		}
 	}()
-	p.depth = 0
+	p.depth, p.inSelectList = 0, false
 	if command = p.statement(); !p.atStatementEnd() {
 		p.unexpected()
 	}

@@ -11,7 +11,8 @@ type Select struct {
 // Named is a query of WITH.
 type Named struct {
 	Alias
-	Query *Select
+	Query        *Select
+	Materialized bool
 }
 
 // Alias names a table, and perhaps its first columns.
@@ -189,6 +190,7 @@ const (
 	Greatest    FormKind = "greatest"
 	Least       FormKind = "least"
 	Array       FormKind = "array"
+	Row         FormKind = "row" // of two or more values
 	Subscript   FormKind = "subscript"
 	CollateInC  FormKind = "collate"
 	CurrentDate FormKind = "current_date"

@@ -57,6 +57,7 @@ const (
 	IsNull    = "is null"
 	IsNotNull = "is not null"
 	Coalesce  = "coalesce"
+	NullIf    = "nullif"
 	Cast      = "cast"
 )
 
