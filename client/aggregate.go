@@ -61,6 +61,10 @@ type AggregateRequest struct {
 	Previous bool
 	Hold     time.Duration // the longest that a value holds, with Previous, Bins or TimeWeightedMean; see Forever
 	Bins     Bins          // in place of windows
+	// Where, such as "wind > 3", keeps the points at whose device and time it holds. The selectors then choose devices, and Fields
+	// names the series to aggregate.
+	Where  string
+	Fields []string
 }
 
 // Bins groups each series' points by the value of a field of their device, as it holds at their times. Bin k begins at k times
@@ -222,6 +226,7 @@ func (b *requestBody) setWindows(every time.Duration, period, timezone string) {
 func (r *AggregateRequest) bodyFor(scope Scope) (string, *requestBody) {
 	body := (&ChartRequest{Scope: scope}).body()
 	body.Functions, body.By, body.Each, body.Hold, body.Bins = r.Functions, r.By, r.Each, r.Hold, r.Bins
+	body.Where, body.Fields = r.Where, r.Fields
 	if body.setWindows(r.Every, r.Period, r.Timezone); r.Previous {
 		body.Interpolate = "previous"
 	}

@@ -84,6 +84,8 @@ type requestBody struct {
 	Each        Function      `json:"each,omitempty"`
 	Bins        Bins          `json:"bins,omitzero"`
 	Type        Type          `json:"type,omitempty"`
+	Where       string        `json:"where,omitempty"`
+	Fields      []string      `json:"fields,omitempty"`
 }
 
 func seriesItems(selectors []string, exact []Series) []any {

@@ -19,7 +19,7 @@ func (r *ChartRequest) pager() *pager  { return &pager{whole: r.Scope} }
 func (r *StatesRequest) pager() *pager { return &pager{whole: r.Scope, takesText: true} }
 
 func (r *AggregateRequest) pager() *pager {
-	p := &pager{whole: r.Scope, by: r.By, inRange: !r.Previous}
+	p := &pager{whole: r.Scope, by: r.By, inRange: !r.Previous, wholeDevices: r.Where != ""}
 	needsNumbers := func(f Function) bool { return f != Count && f != First && f != Last && f != Coverage }
 	p.needsNumbers = r.Each != "" || slices.ContainsFunc(r.Functions, needsNumbers)
 	p.takesText = !p.needsNumbers && !slices.Contains(r.Functions, Coverage)
@@ -53,6 +53,27 @@ func (c *Client) AggregatePages(ctx context.Context, req *AggregateRequest) iter
 	}, func(page *Aggregates) int { return len(page.Series) })
 }
 
+// AggregatesTogether is AggregatePages for several requests that share their range and their windows. A page has an answer to
+// each, for the same times and the same values of the labels by. devices must select all that the requests do.
+func (c *Client) AggregatesTogether(ctx context.Context, devices Scope, by []string, reqs []*AggregateRequest) iter.Seq2[[]*Aggregates, error] {
+	p := &pager{whole: devices, by: by, inRange: true, wholeDevices: true, step: reqs[0].pager().step}
+	if slices.ContainsFunc(reqs, func(r *AggregateRequest) bool { return r.pager().step == 0 }) {
+		p.step = 0
+	}
+	return pagesBy(ctx, c, p, func(scope Scope) (answers []*Aggregates, _ error) {
+		for _, req := range reqs {
+			page := *req
+			page.Within, page.Start, page.End, page.Snapshot = scope.Within, scope.Start, scope.End, scope.Snapshot
+			answer, err := c.Aggregate(ctx, &page)
+			if err != nil {
+				return nil, err
+			}
+			answers, scope.Snapshot = append(answers, answer), answer.Snapshot
+		}
+		return answers, nil
+	}, func(page []*Aggregates) int { return len(page) })
+}
+
 // ChartPages is AggregatePages for charts. Each series must fit a page.
 func (c *Client) ChartPages(ctx context.Context, req *ChartRequest) iter.Seq2[*Chart, error] {
 	return pagesOf(ctx, c, req, func(scope Scope) (*Chart, error) { return c.Chart(ctx, req.with(scope)) }, func(page *Chart) int { return len(page.Lines) })
@@ -69,11 +90,15 @@ func (c *Client) StatesPages(ctx context.Context, req *StatesRequest) iter.Seq2[
 
 var errLoopEnded = errors.New("no more pages are wanted")
 
-// pagesOf leaves out the empty pages, unless there are no others.
-func pagesOf[Page any](ctx context.Context, c *Client, q Query, get func(Scope) (*Page, error), length func(*Page) int) iter.Seq2[*Page, error] {
-	return func(yield func(*Page, error) bool) {
-		var last *Page
-		p, yielded := q.pager(), false
+func pagesOf[Page any](ctx context.Context, c *Client, q Query, get func(Scope) (Page, error), length func(Page) int) iter.Seq2[Page, error] {
+	return pagesBy(ctx, c, q.pager(), get, length)
+}
+
+// pagesBy leaves out the empty pages, unless there are no others.
+func pagesBy[Page any](ctx context.Context, c *Client, fresh *pager, get func(Scope) (Page, error), length func(Page) int) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		var last, none Page
+		p, yielded := *fresh, false
 		p.client, p.ask = c, func(scope Scope) (err error) {
 			if last, err = get(scope); err != nil || length(last) == 0 {
 				return err
@@ -86,7 +111,7 @@ func pagesOf[Page any](ctx context.Context, c *Client, q Query, get func(Scope) 
 		if err := p.run(ctx); err == nil && !yielded {
 			yield(last, nil)
 		} else if err != nil && !errors.Is(err, errLoopEnded) {
-			yield(nil, err)
+			yield(none, err)
 		}
 	}
 }

@@ -939,6 +939,8 @@ components:
             by: {description: Merges the series that share their name and these labels. The list may be empty., type: array, items: {type: string}}
             interpolate: {type: string, enum: [previous], description: "Each value holds until the next point. It needs start and end."}
             hold: {$ref: "#/components/schemas/Hold"}
+            where: {description: A condition on the fields of the same device and time. It needs fields., type: string}
+            fields: {description: "With where, the names to aggregate. The selectors then choose devices.", type: array, items: {type: string}}
             bins:
               description: In place of every, group points by the value of a field of their device. Bin k begins at k times the width, in decimal.
               type: object

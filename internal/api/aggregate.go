@@ -25,6 +25,7 @@ type aggregateJSON struct {
 	scopeJSON
 
 	windowsJSON
+	whereJSON
 	By          []string `json:"by"`
 	Functions   []string `json:"functions"`
 	Each        string   `json:"each"`
@@ -79,7 +80,10 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 	} else if req.Functions.Has(chart.Coverage) && in.Type == "" {
 		req.Kinds = series.NumbersElseText
 	}
-	return req, in.parseHolding(req)
+	if err := in.parseHolding(req); err != nil {
+		return nil, err
+	}
+	return req, in.parseWhere(req, in.Type)
 }
 
 func (in *aggregateJSON) parseEach(req *chart.AggregateRequest) error {

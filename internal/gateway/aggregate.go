@@ -20,6 +20,13 @@ func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (
 	}
 	spec := fold.Spec{Windows: req.Windows, Reducers: fold.ReducersOf(first.Functions), By: req.By, Apart: !req.Grouped || req.Each != 0, Holding: req.Holding, Bins: req.Bins}
 	spec.Untimed, spec.Each = true, req.Each != 0
+	spec.Where, spec.Fields = req.Where, req.Fields
+	for _, in := range req.Inputs {
+		if in.Text.Op != "" {
+			in.Field += series.TextMark
+		}
+		spec.Operands = append(spec.Operands, fold.Operand{Field: in.Field, Text: in.Text})
+	}
 	return serveFold(ctx, gw, &req.Scope, spec, func(ctx context.Context, f *folding) (*chart.Aggregates, error) {
 		if f.windowBytes = first.WindowBytes(); req.Each != 0 {
 			f.windowBytes += fold.AcrossBytes

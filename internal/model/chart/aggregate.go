@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 )
@@ -186,6 +187,11 @@ type AggregateRequest struct {
 	Each Functions
 	Holding
 	Bins Bins // in place of Windows
+	// Where, if not empty, keeps the points at whose device and time it holds of the Inputs. Only the series named in Fields are
+	// then aggregated, and the scope must bring the Inputs too.
+	Where  formula.Formula
+	Inputs []Input
+	Fields []string
 }
 
 // Point is a stored point.

@@ -1,0 +1,136 @@
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/sql/exec"
+	"github.com/shardline/shardline/internal/sql/pushdown"
+	"github.com/shardline/shardline/internal/sql/sqltest"
+	"github.com/shardline/shardline/internal/sql/tree"
+	"github.com/shardline/shardline/internal/sql/value"
+)
+
+var sqlSeeds = flag.Uint64("sql-seeds", 3, "how many seeds of random statements to run through a cluster")
+
+// storeRows writes some rows of a sqltest.Measurement.
+func (s *site) storeRows(table *sqltest.Table, rows [][]value.Value) {
+	const firstLabel, firstField = 2, 4
+	var batch []client.Points
+	for _, row := range rows {
+		labels := map[string]string{"_measurement": table.Name}
+		for i := firstLabel; i < len(row); i++ {
+			p := client.Points{Series: client.Series{Name: table.Of[i].Name, Labels: labels}, T: []int64{row[1].Int()}}
+			switch {
+			case row[i].IsNull():
+			case i < firstField:
+				labels[p.Name] = row[i].Text()
+			case table.Of[i].Type == value.Text:
+				p.Text = []string{row[i].Text()}
+				batch = append(batch, p)
+			default:
+				p.V = []float64{row[i].Float()}
+				batch = append(batch, p)
+			}
+		}
+	}
+	must(s.client.WriteBulk(s.t.Context(), batch))
+}
+
+// storeMeasurement leaves some of a table's points in slices, some late in heads, and deletes some.
+func (s *site) storeMeasurement(name string, seed uint64, rows int) *sqltest.Table {
+	table := sqltest.Measurement(name, seed, rows)
+	s.storeRows(table, table.Rows[:rows*2/3])
+	s.check(s.client.Seal(s.t.Context()))
+	s.storeRows(table, table.Rows[rows*2/3:])
+	const turbine, wind = 3, 6
+	at := table.Rows[0][1].Int()
+	from, until := at-int64(time.Hour), at+int64(time.Hour)
+	must(s.client.Delete(s.t.Context(), client.Deletion{
+		Selectors: []string{fmt.Sprintf(`wind{_measurement=%q,turbine=%q}`, name, table.Rows[0][turbine].Text())},
+		Start:     client.At(time.Unix(0, from)), End: client.At(time.Unix(0, until)),
+	}))
+	for _, row := range table.Rows {
+		if row[turbine].Text() == table.Rows[0][turbine].Text() && row[1].Int() >= from && row[1].Int() < until {
+			row[wind] = value.Null
+		}
+	}
+	table.Rows = slices.DeleteFunc(table.Rows, func(row []value.Value) bool { return row[4].IsNull() && row[5].IsNull() && row[wind].IsNull() })
+	return table
+}
+
+// explaining is a rewrite that notes the plan.
+func explaining(plan *string) sqltest.Rewrite {
+	return func(_ context.Context, root tree.Node, settings *value.Settings) (tree.Node, error) {
+		*plan = strings.Join(exec.Explain(root, settings), "\n")
+		return root, nil
+	}
+}
+
+// The model is the engine on the same rows in memory, which sqltest compares with PostgreSQL.
+func TestPushingDownChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	s, runs, pushed, wrong := newSite(t, 3), 0, 0, 0
+	byTime := regexp.MustCompile(`((?:first|last)\(\w+), time\)`)
+	for seed := uint64(1); seed <= *sqlSeeds && wrong < 10; seed++ {
+		tables := sqltest.Catalog{s.storeMeasurement(fmt.Sprint("scada", seed), seed, 150)}
+		snapshot, _ := s.openSource("", 0)
+		for g, i := sqltest.NewGenerator(seed, tables...), 0; i < 300; i++ {
+			statement, plan := g.Report(), ""
+			if i%10 == 0 {
+				statement = g.Query()
+			}
+			want, got := sqltest.Run(t.Context(), tables, statement), sqltest.Run(t.Context(), snapshot, statement, pushdown.Rewrite, explaining(&plan))
+			if strings.Contains(plan, "aggregate of") { // the cluster tells the rows of one microsecond apart
+				statement.Text = byTime.ReplaceAllString(statement.Text, "$1, time_ns)")
+				want = sqltest.Run(t.Context(), tables, statement)
+				pushed++
+			}
+			if want.Err != nil { // a row that is not read raises no error
+				continue
+			}
+			runs++
+			if err := sqltest.Differ(statement, want, got); err != nil || got.Refused() {
+				t.Errorf("seed %d: %v %v\n%s", seed, err, got.Err, plan)
+				wrong++
+			}
+		}
+		snapshot.Close()
+	}
+	if t.Logf("%d of %d statements had an aggregate pushed down", pushed, runs); 4*pushed < runs {
+		t.Error("that tests too little")
+	}
+}
+
+func TestUsualStatementsArePushedDown(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	tables := sqltest.Catalog{s.storeMeasurement("scada", 1, 300)}
+	snapshot, _ := s.openSource("", 0)
+	for _, c := range []struct{ zone, text, want string }{
+		{"", "SELECT date_bin('10 minutes', time, '2001-01-01'), sum(power) FROM scada GROUP BY 1", "every 10m0s: sum of power"},
+		{"", "SELECT turbine, max(power) FROM scada WHERE power IS NOT NULL GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2", "by turbine: max of power"},
+		{"", "SELECT floor(extract(epoch FROM time) / 300) * 300, avg(wind) FROM scada WHERE turbine IN ('T1', 'T2') GROUP BY 1", "every 5m0s: mean of wind"},
+		{"", "SELECT site, count(*) FROM scada WHERE wind > 3 AND status <> 'ok' GROUP BY 1", "where (wind > 3.0 AND status <> 'ok')"},
+		{"", "SELECT turbine, last(status, time), max(time) FROM scada GROUP BY 1", "last of status"},
+		{"", "SELECT count(DISTINCT turbine), min(upper(site)) FROM scada", "by site, turbine"},
+		{"", "SELECT t, max(p) FROM (SELECT turbine AS t, power AS p FROM scada) q WHERE lower(t) <> 't1' GROUP BY t", "by turbine: max of power"},
+		{"Europe/Oslo", "SELECT date_trunc('day', time), avg(power) FROM scada GROUP BY 1", "every 1d in Europe/Oslo"},
+		{"Europe/Oslo", "SELECT date_trunc('hour', time), avg(power) FROM scada GROUP BY 1", "aggregate of"},
+		{"", "SELECT date_trunc('month', time AT TIME ZONE 'America/New_York'), sum(power) FROM scada GROUP BY 1", "every 1mo in America/New_York"},
+		{"", "SELECT time, power FROM scada WHERE power > 0 AND turbine LIKE 'T_' AND time >= '2024-06-01'", "from 2024-06-01T00:00:00Z, at the times of power"},
+	} {
+		statement, plan := sqltest.Statement{Text: c.text, Zone: c.zone, Loose: true}, ""
+		got := sqltest.Run(t.Context(), snapshot, statement, pushdown.Rewrite, explaining(&plan))
+		if err := sqltest.Differ(statement, sqltest.Run(t.Context(), tables, statement), got); err != nil || len(got.Rows) == 0 || !strings.Contains(plan, c.want) {
+			t.Errorf("%s gave %d rows, %v, %v. Want %q in\n%s", c.text, len(got.Rows), got.Err, err, c.want, plan)
+		}
+	}
+}

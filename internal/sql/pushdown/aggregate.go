@@ -1,0 +1,188 @@
+package pushdown
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/sql/source"
+	"github.com/shardline/shardline/internal/sql/tree"
+	"github.com/shardline/shardline/internal/sql/value"
+)
+
+// pushAggregate returns a node that gets an aggregate's rows from the cluster, or nil.
+func pushAggregate(ctx context.Context, a *tree.Aggregate, s *selection, settings *value.Settings) (tree.Node, error) {
+	if inner := s.distinctLabels(a); inner != nil {
+		return pushDistinctLabels(ctx, a, inner, s, settings)
+	}
+	g := &groups{}
+	var window tree.Expr
+	for _, key := range a.Groups {
+		_, isConstant := key.(*tree.Const)
+		switch column, isLabel := s.column(key, source.Label); {
+		case isConstant:
+		case isLabel:
+			g.labels = append(g.labels, column)
+		case window == nil && s.readsOnly(key, source.Time):
+			window = key
+		default:
+			return nil, nil
+		}
+	}
+	slices.Sort(g.labels)
+	g.labels, g.total = slices.Compact(g.labels), len(a.Groups) == 0
+
+	// A condition on the labels of the groups keeps or drops each group whole.
+	var ofGroups, ofRows []tree.Expr
+	for _, c := range s.rest {
+		if !g.total && s.readsOnly(c, source.Label) && !slices.ContainsFunc(tree.ColumnsOf(c), func(i int) bool { return !slices.Contains(g.labels, s.scan.Columns[i]) }) {
+			ofGroups = append(ofGroups, c)
+		} else {
+			ofRows = append(ofRows, c)
+		}
+	}
+	if !g.planRows(s, ofRows) || slices.ContainsFunc(a.Calls, func(c tree.AggregateCall) bool { return !g.planCall(s, c, ofRows) }) {
+		return nil, nil
+	}
+	if window != nil {
+		w, ok, err := s.windowsOf(ctx, window, settings)
+		if g.windows = w; !ok {
+			return nil, err
+		}
+	}
+	g.table = s.table
+	return g.node(s, a, ofGroups), nil
+}
+
+// node returns a scan of the groups, in the shape of the aggregate's rows. Its keys are worked out from each window's first time.
+func (g *groups) node(s *selection, a *tree.Aggregate, conditions []tree.Expr) tree.Node {
+	scan := &tree.Scan{Table: g, Name: s.scan.Name}
+	for i := range g.Columns() {
+		scan.Columns = append(scan.Columns, i)
+	}
+	ofGroups := func(exprs []tree.Expr) (moved []tree.Expr) {
+		for _, e := range exprs {
+			moved = append(moved, tree.MapColumns(e, func(c *tree.Column) tree.Expr {
+				return &tree.Column{Index: 1 + slices.Index(g.labels, s.scan.Columns[c.Index]), Of: c.Of} // the time is first
+			}))
+		}
+		return moved
+	}
+	out := &tree.Project{Input: scan, Exprs: ofGroups(a.Groups)}
+	if len(conditions) > 0 {
+		out.Input = &tree.Filter{Input: scan, Where: ofGroups(conditions)}
+	}
+	for i, r := range g.results {
+		out.Exprs = append(out.Exprs, &tree.Column{Index: 1 + len(g.labels) + i, Of: r.of})
+	}
+	return out
+}
+
+// distinctLabels returns the positions of the labels that an aggregate reads, if it could as well read each set of them once, and
+// does more than list them.
+func (s *selection) distinctLabels(a *tree.Aggregate) []int {
+	read := tree.Exprs(a)
+	for _, c := range a.Calls {
+		if !c.Distinct && c.Func.Name != "min" && c.Func.Name != "max" {
+			return nil
+		}
+	}
+	if slices.ContainsFunc(read, func(e tree.Expr) bool { return !s.readsOnly(e, source.Label) }) {
+		return nil
+	}
+	for _, c := range s.rest {
+		if s.readsOnly(c, source.Label) {
+			read = append(read, c)
+		}
+	}
+	positions := tree.ColumnsOf(read...)
+	lists := len(a.Calls) == 0 && len(positions) == len(tree.ColumnsOf(a.Groups...)) &&
+		!slices.ContainsFunc(a.Groups, func(e tree.Expr) bool { _, ok := e.(*tree.Column); return !ok })
+	if lists {
+		return nil
+	}
+	return positions
+}
+
+func pushDistinctLabels(ctx context.Context, a *tree.Aggregate, positions []int, s *selection, settings *value.Settings) (tree.Node, error) {
+	inner := &tree.Aggregate{}
+	for _, i := range positions {
+		inner.Groups = append(inner.Groups, &tree.Column{Index: i, Of: value.Text})
+	}
+	listed, err := pushAggregate(ctx, inner, s, settings)
+	if listed == nil {
+		return nil, err
+	}
+	outer := *a
+	outer.Input = listed
+	return tree.MapExprs(&outer, func(e tree.Expr) tree.Expr {
+		return tree.MapColumns(e, func(c *tree.Column) tree.Expr { return &tree.Column{Index: slices.Index(positions, c.Index), Of: c.Of} })
+	}), nil
+}
+
+// planRows finds the fields that tell which groups have a row. Any field gives one, unless the conditions need some.
+func (g *groups) planRows(s *selection, conditions []tree.Expr) (ok bool) {
+	if g.where, ok = s.whereOf(conditions); len(conditions) == 0 {
+		g.witnesses = s.table.Fields()
+	} else {
+		g.witnesses = s.requiredByAll(conditions)
+	}
+	return ok && g.witnesses != nil
+}
+
+var functions = map[string]client.Function{
+	"count": client.Count, "sum": client.Sum, "avg": client.Mean, "min": client.Min, "max": client.Max,
+	"first": client.First, "last": client.Last, "time_weighted_mean": client.TimeWeightedMean,
+}
+
+// planCall adds a call's result, if the cluster can give it.
+func (g *groups) planCall(s *selection, c tree.AggregateCall, conditions []tree.Expr) bool {
+	r, witnesses := result{function: functions[c.Func.Name], of: c.Func.Result, where: g.where}, g.witnesses
+	if r.function == "" || c.Distinct || len(c.Order) > 0 {
+		return false
+	}
+	if c.Filter != nil {
+		var own groups
+		if !own.planRows(s, append(conjuncts([]tree.Expr{c.Filter}), conditions...)) {
+			return false
+		}
+		r.where, witnesses = own.where, own.witnesses
+	}
+	if len(c.Args) == 2 {
+		if _, ok := s.column(c.Args[1], source.Time, source.TimeNanos); !ok {
+			return false
+		}
+	}
+	switch {
+	case r.function == client.Count && s.countsRows(c.Args):
+		r.fields = witnesses
+		if len(witnesses) > 1 { // two fields may share a row
+			return false
+		}
+	case s.isAnyTime(c.Args[0]):
+		r.function, r.fields, r.time = map[client.Function]client.Function{client.Min: client.First, client.Max: client.Last}[r.function], witnesses, true
+	default:
+		column, ok := s.column(c.Args[0], source.Numbers, source.Text)
+		isText := ok && s.table.Members[column].Role == source.Text
+		if !ok || isText && !slices.Contains([]client.Function{client.Count, client.First, client.Last}, r.function) {
+			return false
+		}
+		r.fields = []int{column}
+	}
+	g.results = append(g.results, r)
+	return r.function != ""
+}
+
+// countsRows reports whether count has no argument that could be NULL.
+func (s *selection) countsRows(args []tree.Expr) bool {
+	if len(args) == 0 {
+		return true
+	}
+	c, ok := args[0].(*tree.Const)
+	return ok && !c.Value.IsNull() || s.isAnyTime(args[0])
+}
+
+func (s *selection) isAnyTime(e tree.Expr) bool {
+	_, ok := s.column(e, source.Time, source.TimeNanos)
+	return ok
+}

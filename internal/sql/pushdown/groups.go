@@ -1,0 +1,155 @@
+package pushdown
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/sql/source"
+	"github.com/shardline/shardline/internal/sql/tree"
+	"github.com/shardline/shardline/internal/sql/value"
+)
+
+// groups is a table of the cluster's aggregates. Its columns are a time in the window, the labels and the results.
+type groups struct {
+	table   *source.Table
+	labels  []int // columns of that
+	windows windows
+	results []result
+	// total says that there is one row, even of no points.
+	total bool
+	// A group has a row if one of the witnesses has a point there that passes where.
+	witnesses []int
+	where     string
+}
+
+// result is a function of the points of some fields that pass a condition. Only a time has more than one field.
+type result struct {
+	function client.Function
+	fields   []int
+	where    string
+	time     bool // of the point that the function selects
+	of       value.Type
+}
+
+// request asks for some functions of fields of one role.
+type request struct {
+	where     string
+	role      source.Role
+	fields    []int
+	functions []client.Function
+}
+
+func (g *groups) Columns() []value.Column {
+	columns := []value.Column{{Name: "time", Type: value.Timestamptz}}
+	for _, label := range g.labels {
+		columns = append(columns, g.table.Columns()[label])
+	}
+	for _, r := range g.results {
+		columns = append(columns, value.Column{Name: string(r.function), Type: r.of})
+	}
+	return columns
+}
+
+// requests returns the fewest that give the results and the rows. Fields that need the same functions share one.
+func (g *groups) requests() (all []request) {
+	var each []request
+	need := func(where string, field int, f client.Function) {
+		at := slices.IndexFunc(each, func(r request) bool { return r.where == where && r.fields[0] == field })
+		if at < 0 {
+			at, each = len(each), append(each, request{where: where, role: g.table.Members[field].Role, fields: []int{field}})
+		}
+		if !slices.Contains(each[at].functions, f) && (f != "" || len(each[at].functions) == 0) {
+			each[at].functions = append(each[at].functions, cmp.Or(f, client.Count))
+			slices.Sort(each[at].functions)
+		}
+	}
+	for _, r := range g.results {
+		for _, field := range r.fields {
+			need(r.where, field, r.function)
+		}
+	}
+	for i := 0; i < len(g.witnesses) && !g.total; i++ {
+		need(g.where, g.witnesses[i], "")
+	}
+	for _, r := range each {
+		at := slices.IndexFunc(all, func(o request) bool {
+			return o.where == r.where && o.role == r.role && slices.Equal(o.functions, r.functions) && len(o.fields) < mostFields
+		})
+		if at < 0 {
+			all = append(all, r)
+		} else {
+			all[at].fields = append(all[at].fields, r.fields...)
+		}
+	}
+	return all
+}
+
+// mostFields keeps the names of a request within a selector's limit.
+const mostFields = 128
+
+func (g *groups) namesOf(columns []int) []string {
+	names := []string{}
+	for _, c := range columns {
+		names = append(names, g.table.Members[c].Name)
+	}
+	return names
+}
+
+func (g *groups) Explain() string {
+	var parts []string
+	for _, r := range g.requests() {
+		text := fmt.Sprintf("%s of %s", strings.Trim(fmt.Sprint(r.functions), "[]"), strings.Join(g.namesOf(r.fields), ", "))
+		if r.where != "" {
+			text += " where " + r.where
+		}
+		parts = append(parts, text)
+	}
+	text := "aggregate of " + g.table.Describe()
+	if len(g.labels) > 0 {
+		text += " by " + strings.Join(g.namesOf(g.labels), ", ")
+	}
+	if g.windows != (windows{}) {
+		text += " " + g.windows.String()
+	}
+	return text + ": " + strings.Join(parts, "; ")
+}
+
+func (g *groups) clientRequest(r request) *client.AggregateRequest {
+	req := &client.AggregateRequest{
+		Scope: g.table.Scope(r.fields), Functions: r.functions, By: g.namesOf(g.labels),
+		Every: g.windows.every, Period: g.windows.period, Timezone: g.windows.timezone,
+	}
+	if r.role == source.Text && !slices.Equal(r.functions, []client.Function{client.Count}) {
+		req.By = nil // see mergeTexts
+	}
+	if r.where != "" {
+		req.Where, req.Fields, req.Selectors = r.where, g.namesOf(r.fields), g.table.Labels.Selectors()
+	}
+	return req
+}
+
+// Scan holds one page at a time, which the cluster's budget bounds.
+func (g *groups) Scan(ctx context.Context, columns []int) (tree.Rows, error) {
+	return source.Stream(len(columns), func(out *source.Sink) error {
+		j := newJoiner(g, columns, out)
+		var asked []*client.AggregateRequest
+		for _, r := range j.requests {
+			asked = append(asked, g.clientRequest(r))
+		}
+		if len(asked) > 0 && !g.table.Empty() {
+			for page, err := range g.table.Snapshot.Client.AggregatesTogether(ctx, g.table.Scope(g.table.Fields()), g.namesOf(g.labels), asked) {
+				if err == nil {
+					err = j.addPage(page)
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+		return j.finish()
+	}), nil
+}

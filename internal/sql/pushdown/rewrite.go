@@ -1,0 +1,128 @@
+// Package pushdown hands the cluster those parts of a statement that it can work out where the points lie: time ranges, labels,
+// conditions on fields, windows and aggregates. A part is handed over only if that cannot change the answer.
+package pushdown
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/sql/source"
+	"github.com/shardline/shardline/internal/sql/tree"
+	"github.com/shardline/shardline/internal/sql/value"
+)
+
+// Rewrite returns a tree with the same rows, whose scans do more. It asks the cluster only where windows follow a zone's clocks
+// and the range is open.
+func Rewrite(ctx context.Context, root tree.Node, settings *value.Settings) (_ tree.Node, failure error) {
+	var offer func(n tree.Node) tree.Node
+	below := func(n tree.Node) tree.Node { return tree.Rewrite(n, offer) }
+	offer = func(n tree.Node) tree.Node {
+		if a, ok := n.(*tree.Aggregate); ok && failure == nil {
+			var pushed tree.Node
+			a = withoutProject(a)
+			if s := selectionOf(a.Input); s != nil {
+				pushed, failure = pushAggregate(ctx, a, s, settings)
+			}
+			return pushed
+		}
+		if f, ok := n.(*tree.Filter); ok {
+			if s := selectionOf(f); s != nil {
+				return tree.MapSubqueries(s.node(), below)
+			}
+		}
+		return nil
+	}
+	root = below(root)
+	return root, failure
+}
+
+// withoutProject has an aggregate of a subquery's columns work those out itself.
+func withoutProject(a *tree.Aggregate) *tree.Aggregate {
+	p, ok := a.Input.(*tree.Project)
+	if !ok || slices.ContainsFunc(p.Exprs, tree.Has[*tree.Subquery]) {
+		return a
+	}
+	inlined := tree.MapExprs(a, func(e tree.Expr) tree.Expr {
+		return tree.MapColumns(e, func(c *tree.Column) tree.Expr { return p.Exprs[c.Index] })
+	}).(*tree.Aggregate)
+	inlined.Input = p.Input
+	return withoutProject(inlined)
+}
+
+// selection is a scan of one of the cluster's tables, and the conditions on its rows.
+type selection struct {
+	scan  *tree.Scan
+	table *source.Table // the scan's, narrowed by the conditions on time and labels
+	rest  []tree.Expr   // the other conditions
+}
+
+// selectionOf returns nil unless a node is such a scan, or a filter of one.
+func selectionOf(n tree.Node) *selection {
+	var conditions []tree.Expr
+	for f, ok := n.(*tree.Filter); ok; f, ok = n.(*tree.Filter) {
+		conditions, n = append(conjuncts(f.Where), conditions...), f.Input
+	}
+	scan, ok := n.(*tree.Scan)
+	if !ok {
+		return nil
+	}
+	table, ok := scan.Table.(*source.Table)
+	if !ok {
+		return nil
+	}
+	s := &selection{scan: scan, table: table}
+	for _, c := range conditions {
+		if !s.narrowTime(c) && !s.narrowLabels(c) {
+			s.rest = append(s.rest, c)
+		}
+	}
+	return s
+}
+
+func conjuncts(conditions []tree.Expr) (all []tree.Expr) {
+	for _, c := range conditions {
+		if args, ok := tree.Called(c, tree.And); ok {
+			all = append(all, conjuncts(args)...)
+		} else {
+			all = append(all, c)
+		}
+	}
+	return all
+}
+
+// node returns the selection's rows.
+func (s *selection) node() tree.Node {
+	scan := *s.scan
+	if scan.Table = s.table; len(s.rest) == 0 {
+		return &scan
+	}
+	if required := s.requiredByAll(s.rest); required != nil {
+		scan.Table = s.table.Requiring(required...)
+	}
+	return &tree.Filter{Input: &scan, Where: s.rest}
+}
+
+// column returns the place in the table of an expression that is a column with one of some roles.
+func (s *selection) column(e tree.Expr, roles ...source.Role) (place int, ok bool) {
+	c, ok := e.(*tree.Column)
+	if !ok {
+		return 0, false
+	}
+	place = s.scan.Columns[c.Index]
+	for _, role := range roles {
+		if s.table.Members[place].Role == role {
+			return place, true
+		}
+	}
+	return 0, false
+}
+
+// readsOnly reports whether an expression depends on no more than the columns of one role.
+func (s *selection) readsOnly(e tree.Expr, role source.Role) bool {
+	for _, i := range tree.ColumnsOf(e) {
+		if s.table.Members[s.scan.Columns[i]].Role != role {
+			return false
+		}
+	}
+	return !tree.Has[*tree.Subquery](e) && !tree.Has[*tree.Outer](e)
+}
