@@ -41,6 +41,8 @@ const (
 	Stddev Function = "stddev"
 	// MeanAngle is the mean direction of values in degrees, from 0 up to 360. Directions that cancel have none.
 	MeanAngle Function = "mean_angle"
+	// Energy is the area under the lines of TimeWeightedMean, in hours times the value. It brings each window that a line passes.
+	Energy Function = "energy"
 )
 
 // AggregateRequest asks for functions of each series in a Scope, whose range is all time by default.
@@ -103,6 +105,7 @@ type Windows struct {
 	P95              []float64 `json:"p95,omitempty"`
 	Stddev           Sums      `json:"stddev,omitempty"`
 	MeanAngle        Sums      `json:"mean_angle,omitempty"`
+	Energy           Sums      `json:"energy,omitempty"`
 
 	// Text has these in place of First and Last.
 	FirstText []string `json:"first_text,omitempty"`
@@ -146,6 +149,8 @@ func (w *Windows) Column(f Function) (values []float64, times []int64) {
 		values = w.P95
 	case Stddev:
 		values = w.Stddev
+	case Energy:
+		values = w.Energy
 	case MeanAngle:
 		values = w.MeanAngle
 	}

@@ -23,7 +23,7 @@ func (r *AggregateRequest) pager() *pager {
 	needsNumbers := func(f Function) bool { return f != Count && f != First && f != Last && f != Coverage }
 	p.needsNumbers = r.Each != "" || slices.ContainsFunc(r.Functions, needsNumbers)
 	p.takesText = !p.needsNumbers && !slices.Contains(r.Functions, Coverage)
-	needsOtherWindows := func(f Function) bool { return f == TimeWeightedMean || f == Increase || f == Coverage }
+	needsOtherWindows := func(f Function) bool { return f == TimeWeightedMean || f == Energy || f == Increase || f == Coverage }
 	if r.Period+r.Timezone == "" && r.Every > 0 && !slices.ContainsFunc(r.Functions, needsOtherWindows) && !needsOtherWindows(r.Each) {
 		p.step = int64(r.Every)
 	}

@@ -930,7 +930,7 @@ components:
             functions:
               type: array
               minItems: 1
-              items: {type: string, enum: &functions [count, sum, mean, min, max, first, last, time_weighted_mean, increase, coverage, p5, p10, p25, median, p75, p90, p95]}
+              items: {type: string, enum: &functions [count, sum, mean, min, max, first, last, time_weighted_mean, increase, coverage, p5, p10, p25, median, p75, p90, p95, stddev, mean_angle, energy]}
             each: {type: string, enum: *functions, description: 'With by, reduces each series to this for every window. The functions then go across the series.'}
             every:
               description: The length of the windows, as a duration, in months such as 3mo, or in nanoseconds. Without it the range is one window.
@@ -967,6 +967,7 @@ components:
                   mean: *results
                   time_weighted_mean: {type: array, items: {type: number, format: double}}
                   increase: *results
+                  energy: *results
                   coverage: {type: array, items: {type: number, format: double}}
                   p5: *results
                   p10: *results

@@ -24,7 +24,7 @@ type aggregateCommand struct {
 	Every     string            `placeholder:"LENGTH" help:"The length of the windows, such as 10m, 1d, 1w, 3mo or 1y (default: one window)."`
 	By        []string          `placeholder:"LABEL" env:"-" help:"Merge the series that share their name and these labels."`
 	Merge     bool              `env:"-" help:"Merge all series that share their name."`
-	Functions []client.Function `enum:"count,sum,mean,min,max,first,last,time_weighted_mean,increase,coverage,p5,p10,p25,median,p75,p90,p95,stddev,mean_angle" default:"count,mean,min,max,last" help:"Any of ${enum}."`
+	Functions []client.Function `enum:"count,sum,mean,min,max,first,last,time_weighted_mean,increase,coverage,p5,p10,p25,median,p75,p90,p95,stddev,mean_angle,energy" default:"count,mean,min,max,last" help:"Any of ${enum}."`
 	Each      client.Function   `placeholder:"FUNCTION" env:"-" help:"First reduce each series to this for every window. The functions then go across the series that are merged."`
 	Held      bool              `env:"-" help:"Have each value hold until the next point, so that time_weighted_mean is that of the held value, and coverage the share of the time in which one holds. Needs --start and --end."`
 	Hold      holdFlag          `placeholder:"DURATION" env:"-" help:"The longest that a value holds, or forever, with --held, --bins-of or time_weighted_mean (default: its field's stored hold)."`

@@ -73,6 +73,9 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 	if req.Functions.Has(chart.Increase) && req.Functions.Has(chart.TimeWeightedMean) {
 		return nil, badField("functions", "increase and time_weighted_mean need a request each")
 	}
+	if all := req.Functions | req.Each; all.Has(chart.Energy) && (all != chart.SetOf(chart.Energy) || in.Interpolate != "" || in.Bins != nil) {
+		return nil, badField("functions", "energy also has windows with no points, so it needs a request of its own, without each, interpolate or bins")
+	}
 	if !req.Functions.SuitText() || req.Each != 0 {
 		if req.Kinds = series.OnlyNumbers; in.namesText(scope) {
 			return nil, badField("functions", "text has only count, first and last, and coverage")
@@ -110,8 +113,8 @@ func (in *aggregateJSON) parseHolding(req *chart.AggregateRequest) (err error) {
 	switch req.Previous = in.Interpolate == "previous"; {
 	case !req.Previous && in.Interpolate != "":
 		return badField("interpolate", "%.32q is not \"previous\"; leave it out for straight lines between the points", in.Interpolate)
-	case in.Bins == nil && !req.Previous && req.Hold > 0 && !(req.Functions | req.Each).Has(chart.TimeWeightedMean):
-		return badField("hold", "it needs \"interpolate\": \"previous\", time_weighted_mean or bins")
+	case in.Bins == nil && !req.Previous && req.Hold > 0 && (req.Functions|req.Each)&chart.SetOf(chart.TimeWeightedMean, chart.Energy) == 0:
+		return badField("hold", "it needs \"interpolate\": \"previous\", energy, time_weighted_mean or bins")
 	case (req.Functions | req.Each).Has(chart.Increase) && (req.Previous || in.Bins != nil):
 		return badField("functions", "increase goes from each point to the next, so it takes neither interpolate nor bins")
 	case (req.Functions | req.Each).Has(chart.Coverage) && (!req.Previous || in.Bins != nil):

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/sql/exec"
 	"github.com/shardline/shardline/internal/sql/pushdown"
+	"github.com/shardline/shardline/internal/sql/source"
 	"github.com/shardline/shardline/internal/sql/sqltest"
 	"github.com/shardline/shardline/internal/sql/tree"
 	"github.com/shardline/shardline/internal/sql/value"
@@ -132,5 +133,59 @@ func TestUsualStatementsArePushedDown(t *testing.T) {
 		if err := sqltest.Differ(statement, sqltest.Run(t.Context(), tables, statement), got); err != nil || len(got.Rows) == 0 || !strings.Contains(plan, c.want) {
 			t.Errorf("%s gave %d rows, %v, %v. Want %q in\n%s", c.text, len(got.Rows), got.Err, err, c.want, plan)
 		}
+	}
+}
+
+func TestSQLTotalsOverTimeFollowTheLines(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.wantAnswer(0, "", "POST /write?precision=h m,turbine=A power=0,wind=5 0\nm,turbine=A power=30,wind=5 3\nm,turbine=A power=30,wind=1 4\n"+
+		"m,turbine=B power=8,wind=5 0\nm,turbine=B power=8,wind=5 1\n", "204")
+	snapshot, _ := s.openSource("", 0)
+	for text, want := range map[string]string{
+		"SELECT energy(power, time), time_weighted_mean(power, time), count(power) FROM m WHERE turbine = 'A'": "[[75 18.75 3]]",
+		"SELECT energy(power, time), energy(power, time) FILTER (WHERE wind > 3) FROM m":                       "[[83 53]]",
+		"SELECT energy(power, time), coalesce(max(power), -1) FROM m GROUP BY date_trunc('hour', time) ORDER BY date_trunc('hour', time)": "" +
+			"[[13 8] [15 8] [25 -1] [30 30] [0 30]]",
+	} {
+		if got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: text}, pushdown.Rewrite); fmt.Sprint(got.Rows) != want {
+			t.Errorf("%s gave %v, %v; want %s", text, got.Rows, got.Err, want)
+		}
+	}
+	s.wantAnswer(0, "", `POST /api/v1/aggregate {"series":["power"],"functions":["energy","max"]}`, "400", "a request of its own")
+}
+
+func TestPushedAggregatesComeWholeInPages(t *testing.T) {
+	t.Parallel()
+	_, paging, pages := newPagedSite(t)
+	snapshot := source.Open(source.Config{Client: paging, Memory: new(gauge)})
+	defer snapshot.Close()
+	for _, text := range []string{
+		`SELECT site, id, date_trunc('second', time), sum(power), count("wind speed"), last(mode, time) FROM m GROUP BY 1, 2, 3`,
+		`SELECT id, date_bin('2 seconds', time, '2000-01-01'), max(power), count(*) FROM m WHERE "wind speed" < 3 GROUP BY 1, 2`,
+	} {
+		statement, plan, before := sqltest.Statement{Text: text}, "", pages.Load()
+		got := sqltest.Run(t.Context(), snapshot, statement, pushdown.Rewrite, explaining(&plan))
+		if !strings.Contains(plan, "aggregate of") || pages.Load() < before+5 || len(got.Rows) < 20 {
+			t.Errorf("%s gave %d rows in %d requests, and %v, by\n%s", text, len(got.Rows), pages.Load()-before, got.Err, plan)
+		}
+		if err := sqltest.Differ(statement, sqltest.Run(t.Context(), snapshot, statement), got); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAnAggregatesConditionIsCheckedUpFront(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.write("m,id=A power=1,wind=5 1\nm,id=A power=2,wind=1 2\nm,id=A power=4 3\n")
+	for members, want := range map[string][]string{
+		`"series":["{id=\"A\"}"],"where":"wind > 3","fields":["power"]`:   {"200", `"sum":[1]`},
+		`"series":["{id=\"A\"}"],"where":"wind > 3"`:                      {"400", "it goes with fields"},
+		`"series":["power"],"where":"wind > 3","fields":["power"]`:        {"400", "name no series"},
+		`"series":[{"name":"power"}],"where":"wind > 3","fields":["p"]`:   {"400", "only selectors"},
+		`"series":["{id=\"A\"}"],"where":"wind > > 3","fields":["power"]`: {"400", "where"},
+	} {
+		s.wantAnswer(0, "", `POST /api/v1/aggregate {"functions":["sum"],`+members+"}", want[0], want[1])
 	}
 }

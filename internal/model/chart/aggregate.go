@@ -35,12 +35,13 @@ const (
 	P95
 	Stddev
 	MeanAngle
+	Energy
 	numFunctions
 )
 
 var functionNames = [numFunctions]string{
 	"count", "sum", "mean", "min", "max", "first", "last", "time_weighted_mean", "increase", "coverage",
-	"p5", "p10", "p25", "median", "p75", "p90", "p95", "stddev", "mean_angle",
+	"p5", "p10", "p25", "median", "p75", "p90", "p95", "stddev", "mean_angle", "energy",
 }
 
 func (f Function) String() string { return functionNames[f] }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -56,10 +57,16 @@ type Reducer struct {
 	Arg float64
 }
 
+var energy = Reducer{Integral, float64(time.Hour)}
+
 // ReducersOf returns one for each function, in order.
 func ReducersOf(functions chart.Functions) (all []Reducer) {
 	for f := range functions.All() {
-		all = append(all, Reducer{Op: Op(f.String())})
+		if f == chart.Energy {
+			all = append(all, energy)
+		} else {
+			all = append(all, Reducer{Op: Op(f.String())})
+		}
 	}
 	return all
 }
@@ -160,7 +167,9 @@ func NewPlan(s *Spec) (*Plan, error) {
 	valid = valid && s.Hold >= 0 && (!p.Binned() || s.Bins.Width > 0 && s.Bins.Width <= math.MaxFloat64 && s.Single() && !s.Previous)
 	for i, r := range s.Reducers {
 		valid = valid && p.need(r)
-		p.functions[i], _ = chart.ParseFunction(string(r.Op))
+		if p.functions[i], _ = chart.ParseFunction(string(r.Op)); r == energy {
+			p.functions[i] = chart.Energy
+		}
 	}
 	if !valid || p.histogram && p.kept.Op != "" || p.Binned() && p.area != "" {
 		return nil, errSpec

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/sql/bind"
 	"github.com/shardline/shardline/internal/sql/exec"
+	"github.com/shardline/shardline/internal/sql/pushdown"
 	"github.com/shardline/shardline/internal/sql/syntax"
 	"github.com/shardline/shardline/internal/sql/tree"
 	"github.com/shardline/shardline/internal/sql/value"
@@ -116,6 +117,9 @@ func (c *conn) bindQuery(query *syntax.Select, s *statement, values []value.Valu
 		}
 		if s.columns != nil && !slices.Equal(s.columns, r.query.Columns) {
 			return value.Errorf(value.FeatureNotSupported, "cached plan must not change result type") // drivers know these words
+		}
+		if r.query.Root, err = pushdown.Rewrite(r.ctx, r.query.Root, r.settings); err != nil {
+			return err
 		}
 		return checkWidth(r.query.Columns)
 	})

@@ -132,7 +132,7 @@ func (g *groups) planRows(s *selection, conditions []tree.Expr) (ok bool) {
 
 var functions = map[string]client.Function{
 	"count": client.Count, "sum": client.Sum, "avg": client.Mean, "min": client.Min, "max": client.Max,
-	"first": client.First, "last": client.Last, "time_weighted_mean": client.TimeWeightedMean,
+	"first": client.First, "last": client.Last, "time_weighted_mean": client.TimeWeightedMean, "energy": client.Energy,
 }
 
 // planCall adds a call's result, if the cluster can give it.

@@ -54,11 +54,14 @@ func (g *groups) Columns() []value.Column {
 	return columns
 }
 
-// requests returns the fewest that give the results and the rows. Fields that need the same functions share one.
+// requests returns the fewest that give the results and the rows. Fields that need the same functions share one, and
+// energy goes with no other.
 func (g *groups) requests() (all []request) {
 	var each []request
 	need := func(where string, field int, f client.Function) {
-		at := slices.IndexFunc(each, func(r request) bool { return r.where == where && r.fields[0] == field })
+		at := slices.IndexFunc(each, func(r request) bool {
+			return r.where == where && r.fields[0] == field && (f == "" || f == r.functions[0] || f != client.Energy && r.functions[0] != client.Energy)
+		})
 		if at < 0 {
 			at, each = len(each), append(each, request{where: where, role: g.table.Members[field].Role, fields: []int{field}})
 		}
