@@ -31,11 +31,11 @@ func (b *binder) resolve(name string, position int, args ...tree.Expr) *tree.Cal
 }
 
 // checkCallSyntax fails if a call has parts that its function does not take, or lacks one.
-func checkCallSyntax(e *syntax.Call, f *tree.Function) {
+func (b *binder) checkCallSyntax(e *syntax.Call, f *tree.Function) {
 	isAggregate, isOrderedSet := f.Kind == tree.Aggregating, function.IsOrderedSet(f.Name)
 	switch {
-	case e.Schema != "" && e.Schema != "pg_catalog" && e.Schema != "information_schema" && e.Schema != "public":
-		failAt(e.Position, value.InvalidSchemaName, "schema %q does not exist", e.Schema)
+	case e.Schema != "" && e.Schema != "pg_catalog" && (e.Schema != "information_schema" && e.Schema != "public" || len(b.catalog.Functions(e.Name)) == 0):
+		failAt(e.Position, value.UndefinedFunction, "function %s.%s does not exist", e.Schema, e.Name)
 	case !isAggregate && (e.Star || e.Distinct || e.Order != nil || e.Filter != nil || e.Over != nil && f.Kind != tree.Windowing):
 		failAt(e.Position, wrongObjectType, "%s is not an aggregate function", e.Name)
 	case isAggregate && len(f.Params) == 0 && !e.Star:
@@ -85,7 +85,7 @@ func (b *binder) call(e *syntax.Call, s *scope) column {
 		args = append([]syntax.Expr{e.Order[0].Expr}, args...)
 	}
 	call := b.resolve(e.Name, e.Position, b.exprs(args, s)...)
-	checkCallSyntax(e, call.Func)
+	b.checkCallSyntax(e, call.Func)
 	switch {
 	case e.Over != nil:
 		s.require(tree.Windowing)

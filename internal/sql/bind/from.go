@@ -69,7 +69,7 @@ func (b *binder) table(ref *syntax.Table, s *scope) (tree.Node, namespace) {
 func (b *binder) tableFunction(item *syntax.TableFunction, s *scope) (tree.Node, namespace) {
 	alias := syntax.Alias{Name: cmp.Or(item.Alias.Name, item.Call.Name), Columns: item.Alias.Columns}
 	call := b.resolve(item.Call.Name, item.Call.Position, b.exprs(item.Call.Args, s)...)
-	checkCallSyntax(item.Call, call.Func)
+	b.checkCallSyntax(item.Call, call.Func)
 	r := result{node: &tree.Expand{Input: oneEmptyRow(), Calls: []*tree.Call{call}, Ordinality: item.Ordinality}}
 	switch {
 	case call.Func.Kind == tree.Scalar && !item.Ordinality:

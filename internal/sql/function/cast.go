@@ -26,9 +26,11 @@ var (
 	momentTypes = []value.Type{value.Date, value.Timestamp, value.Timestamptz}
 )
 
+var stringTypes = []value.Type{value.Text, value.Varchar, value.Name}
+
 func isInteger(t value.Type) bool { return t == value.Int2 || t == value.Int4 || t == value.Int8 }
 func isFloat(t value.Type) bool   { return t == value.Float4 || t == value.Float8 }
-func isString(t value.Type) bool  { return t == value.Text || t == value.Varchar || t == value.Name }
+func isString(t value.Type) bool  { return slices.Contains(stringTypes, t) }
 func isVector(t value.Type) bool  { return t == value.Int2Vector || t == value.OIDVector }
 
 func isOID(t value.Type) bool {

@@ -72,7 +72,11 @@ func (t table) addTexts() {
 		}
 		return value.Null, value.Unsupported("the character %d", a[0].Int())
 	}, integer)
-	t.add("||", text, concatenator(text, text), text, text)
+	for _, x := range stringTypes { // or appending to an array of that type would be the better match
+		for _, y := range stringTypes {
+			t.add("||", text, concatenator(text, text), x, y)
+		}
+	}
 	for _, other := range plainTypes {
 		if !isString(other) && other != value.Char {
 			t.add("||", text, concatenator(text, other), text, other).stable(true)

@@ -61,7 +61,7 @@ var templates = map[byte]string{
 		" | ($f * $f); ($f / $f); ($r * $i); ($f * $n); ($r + $f); sqrt($f); ceil($f); trunc($f); round($i); ($f ^ 2); power($f, 3); power($i, $i); $n::float8; $t::float8; $l::float8;" +
 		"date_part('$E', $z); date_part('$E', $v); date_part('$E', $d); degrees($f); radians($f)",
 	't': "upper($t); lower($t); ($t || $t); ($t || $i); left($t, $i); right($t, $i); substr($t, 2); btrim($t); replace($t, $t, $t); concat($t, $i, $b); split_part($t, $t, 1); to_char($z, $F); $z::text" +
-		" | $f::text; $n::text; $r::text; $v::text; $s::text; $d::text; $b::text; ($b || $t); substring($t from $i for $i); substring($t from $R); initcap($t); reverse($t); md5($t); lpad($t, $i % 20, $t);" +
+		" | $t::varchar; $t::varchar; $t::name; $t::name; ($t || $T); ($T || $?); $f::text; $n::text; $r::text; $v::text; $s::text; $d::text; $b::text; ($b || $t); substring($t from $i for $i); substring($t from $R); initcap($t); reverse($t); md5($t); lpad($t, $i % 20, $t);" +
 		"rpad($t, $i % 20); trim(leading $t from $t); rtrim($t, $t); repeat($t, $i % 4); split_part($t, $t, $i); translate($t, $t, $t); concat_ws($t, $f, $d, $t); to_char($s, $F);" +
 		`regexp_replace($t, $R, '<\1\&>'); regexp_replace($t, $R, '-', 'gi'); (ARRAY[$t, $t])[$i]; array_to_string(string_to_array($t, $t), '/'); $z::time::text; ARRAY[$f, $i]::text; ($?::$Y)::text`,
 	'b': "($i $C $i); ($f $C $f); ($f $C $N); ($n $C $f); ($t $C $t); ($t $C $T); ($z $C $z); ($z $C $M); ($l $C $l); ($v $C $v); ($d $C $z); ($b AND $b); ($b OR $b); (NOT $b);" +

@@ -56,7 +56,9 @@ func StartPostgres(t testing.TB) *Postgres {
 		if err == nil {
 			p := &Postgres{conn}
 			t.Cleanup(func() { _ = conn.Close(context.Background()) }) // the server stops next
-			p.exec(t, endpointAggregates("float8")+endpointAggregates("text"))
+			for _, column := range edges {
+				p.exec(t, endpointAggregates(column.Type.Name()))
+			}
 			return p
 		}
 		if time.Now().After(deadline) {

@@ -173,8 +173,8 @@ func (p *parser) keywordForm() Expr {
 func (p *parser) wordyArguments(c *Call) []Expr {
 	switch c.Name {
 	case "extract":
-		if t := p.peek(); t.kind != stringToken && !t.isName() {
-			p.unexpected()
+		if t := p.peek(); t.kind != stringToken && !timeFields.has(strings.TrimSuffix(t.spelling(), "s")) {
+			p.refuse("this field of EXTRACT")
 		}
 		unit := &Literal{Kind: String, Text: p.next().text}
 		p.expect("from")
@@ -275,7 +275,10 @@ func (p *parser) typeName() *Cast {
 	return c
 }
 
-const intervalFields words = " year month day hour minute second "
+const (
+	intervalFields words = " year month day hour minute second "
+	timeFields           = intervalFields + "epoch quarter week dow isodow doy isoyear millisecond microsecond timezone "
+)
 
 func (p *parser) castOf(arg Expr) Expr {
 	c := p.typeName()

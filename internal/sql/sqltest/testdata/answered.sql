@@ -68,3 +68,4 @@ SELECT time AS time, site AS from, power value, wind "year" FROM mast
 SELECT * FROM scada WHERE (turbine, time) IN (SELECT turbine, max(time) FROM scada GROUP BY turbine)
 SELECT (site, wind) IN (SELECT site, wind FROM mast), (site, 'T1') NOT IN (SELECT site, turbine FROM mast), (time, turbine) > ('2024-03-31', 'T1') FROM scada
 SELECT * FROM scada s FULL JOIN mast m USING (turbine) LEFT JOIN mast n ON n.time = s.time WHERE s.time > '2024-04-01' AND m.turbine IN ('T1', 'T2')
+SELECT 'a'::name || '_', 'a'::varchar || ' unsigned', '_' || 'a'::name, 'a'::name || '_' || 1::oid, 'a'::name || 'b'::varchar, ARRAY['a'] || 'b'::text, ARRAY[1] || '{2}'
