@@ -55,13 +55,19 @@ func (c *Client) AggregatePages(ctx context.Context, req *AggregateRequest) iter
 
 // AggregatesTogether is AggregatePages for several requests that share their range and their windows. A page has an answer to
 // each, for the same times and the same values of the labels by. devices must select all that the requests do.
-func (c *Client) AggregatesTogether(ctx context.Context, devices Scope, by []string, reqs []*AggregateRequest) iter.Seq2[[]*Aggregates, error] {
+// Before each request, enough may end the page with the answers so far.
+func (c *Client) AggregatesTogether(ctx context.Context, devices Scope, by []string, reqs []*AggregateRequest,
+	enough func(page Scope, answers []*Aggregates) (bool, error),
+) iter.Seq2[[]*Aggregates, error] {
 	p := &pager{whole: devices, by: by, inRange: true, wholeDevices: true, step: reqs[0].pager().step}
 	if slices.ContainsFunc(reqs, func(r *AggregateRequest) bool { return r.pager().step == 0 }) {
 		p.step = 0
 	}
 	return pagesBy(ctx, c, p, func(scope Scope) (answers []*Aggregates, _ error) {
 		for _, req := range reqs {
+			if done, err := enough(scope, answers); done || err != nil {
+				return answers, err
+			}
 			page := *req
 			page.Within, page.Start, page.End, page.Snapshot = scope.Within, scope.Start, scope.End, scope.Snapshot
 			answer, err := c.Aggregate(ctx, &page)

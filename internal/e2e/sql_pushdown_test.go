@@ -70,7 +70,7 @@ func (s *site) storeMeasurement(name string, seed uint64, rows int) *sqltest.Tab
 // explaining is a rewrite that notes the plan.
 func explaining(plan *string) sqltest.Rewrite {
 	return func(_ context.Context, root tree.Node, settings *value.Settings) (tree.Node, error) {
-		*plan = strings.Join(exec.Explain(root, settings), "\n")
+		*plan = strings.Join(exec.Explain(root, settings), "\n") + "\n"
 		return root, nil
 	}
 }
@@ -117,7 +117,7 @@ func TestUsualStatementsArePushedDown(t *testing.T) {
 	snapshot, _ := s.openSource("", 0)
 	for _, c := range []struct{ zone, text, want string }{
 		{"", "SELECT date_bin('10 minutes', time, '2001-01-01'), sum(power) FROM scada GROUP BY 1", "every 10m0s: sum of power"},
-		{"", "SELECT turbine, max(power) FROM scada WHERE power IS NOT NULL GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2", "by turbine: max of power"},
+		{"", "SELECT turbine, max(power) FROM scada WHERE power IS NOT NULL GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2", "by turbine: max of power\n"},
 		{"", "SELECT floor(extract(epoch FROM time) / 300) * 300, avg(wind) FROM scada WHERE turbine IN ('T1', 'T2') GROUP BY 1", "every 5m0s: mean of wind"},
 		{"", "SELECT site, count(*) FROM scada WHERE wind > 3 AND status <> 'ok' GROUP BY 1", "where (wind > 3.0 AND status <> 'ok')"},
 		{"", "SELECT turbine, last(status, time), max(time) FROM scada GROUP BY 1", "last of status"},
@@ -187,5 +187,24 @@ func TestAnAggregatesConditionIsCheckedUpFront(t *testing.T) {
 		`"series":["{id=\"A\"}"],"where":"wind > > 3","fields":["power"]`: {"400", "where"},
 	} {
 		s.wantAnswer(0, "", `POST /api/v1/aggregate {"functions":["sum"],`+members+"}", want[0], want[1])
+	}
+}
+
+func TestAGroupComesThoughOnlyAnotherFieldHasPointsThere(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.wantAnswer(0, "", "POST /write?precision=s m,id=A,site=n power=1 0\nm,id=A,site=n power=2 1\nm,id=B,site=n wind=1 2\nm,id=C mode=\"off\" 1\n", "204")
+	snapshot, _ := s.openSource("", 0)
+	const byWindow = "SELECT count(power) FROM m WHERE time_ns >= 0 AND time_ns < %d GROUP BY date_trunc('second', time) ORDER BY 1"
+	for text, want := range map[string]string{
+		fmt.Sprintf(byWindow, int(2e9)):                                      "[[1] [1]]",
+		fmt.Sprintf(byWindow, int(3e9)):                                      "[[0] [1] [1]]",
+		"SELECT count(power) FROM m GROUP BY id ORDER BY 1":                  "[[0] [0] [2]]",
+		"SELECT count(power) FROM m GROUP BY site ORDER BY 1":                "[[0] [2]]",
+		"SELECT count(power) FROM m WHERE id < 'C' GROUP BY site ORDER BY 1": "[[2]]",
+	} {
+		if got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: text}, pushdown.Rewrite); fmt.Sprint(got.Rows) != want {
+			t.Errorf("%s gave %v, %v; want %s", text, got.Rows, got.Err, want)
+		}
 	}
 }

@@ -41,7 +41,7 @@ func pushAggregate(ctx context.Context, a *tree.Aggregate, s *selection, setting
 			ofRows = append(ofRows, c)
 		}
 	}
-	if !g.planRows(s, ofRows) || slices.ContainsFunc(a.Calls, func(c tree.AggregateCall) bool { return !g.planCall(s, c, ofRows) }) {
+	if g.witnesses = s.witnessesOf(ofRows); g.witnesses == nil || slices.ContainsFunc(a.Calls, func(c tree.AggregateCall) bool { return !g.planCall(s, c, ofRows) }) {
 		return nil, nil
 	}
 	if window != nil {
@@ -120,14 +120,31 @@ func pushDistinctLabels(ctx context.Context, a *tree.Aggregate, positions []int,
 	}), nil
 }
 
-// planRows finds the fields that tell which groups have a row. Any field gives one, unless the conditions need some.
-func (g *groups) planRows(s *selection, conditions []tree.Expr) (ok bool) {
-	if g.where, ok = s.whereOf(conditions); len(conditions) == 0 {
-		g.witnesses = s.table.Fields()
-	} else {
-		g.witnesses = s.requiredByAll(conditions)
+// pointsOf returns the points of some fields in the rows that pass some conditions, or nil if the cluster cannot test those.
+func (s *selection) pointsOf(fields []int, conditions []tree.Expr) (all []points) {
+	for _, field := range fields {
+		where, ok := s.whereOf(slices.DeleteFunc(slices.Clone(conditions), func(c tree.Expr) bool { // that each of its points passes
+			args, ok := tree.Called(c, tree.IsNotNull)
+			if !ok {
+				return false
+			}
+			column, ok := s.column(args[0], source.Numbers, source.Text)
+			return ok && column == field
+		}))
+		if !ok {
+			return nil
+		}
+		all = append(all, points{field, where})
 	}
-	return ok && g.witnesses != nil
+	return all
+}
+
+// witnessesOf returns points of which each row that passes some conditions has one, or nil.
+func (s *selection) witnessesOf(conditions []tree.Expr) []points {
+	if len(conditions) == 0 {
+		return s.pointsOf(s.table.Fields(), nil)
+	}
+	return s.pointsOf(s.requiredByAll(conditions), conditions)
 }
 
 var functions = map[string]client.Function{
@@ -137,16 +154,12 @@ var functions = map[string]client.Function{
 
 // planCall adds a call's result, if the cluster can give it.
 func (g *groups) planCall(s *selection, c tree.AggregateCall, conditions []tree.Expr) bool {
-	r, witnesses := result{function: functions[c.Func.Name], of: c.Func.Result, where: g.where}, g.witnesses
+	r := result{function: functions[c.Func.Name], of: c.Func.Result}
 	if r.function == "" || c.Distinct || len(c.Order) > 0 {
 		return false
 	}
 	if c.Filter != nil {
-		var own groups
-		if !own.planRows(s, append(conjuncts([]tree.Expr{c.Filter}), conditions...)) {
-			return false
-		}
-		r.where, witnesses = own.where, own.witnesses
+		conditions = append(conjuncts([]tree.Expr{c.Filter}), conditions...)
 	}
 	if len(c.Args) == 2 {
 		if _, ok := s.column(c.Args[1], source.Time, source.TimeNanos); !ok {
@@ -155,22 +168,22 @@ func (g *groups) planCall(s *selection, c tree.AggregateCall, conditions []tree.
 	}
 	switch {
 	case r.function == client.Count && s.countsRows(c.Args):
-		r.fields = witnesses
-		if len(witnesses) > 1 { // two fields may share a row
+		if r.points = s.witnessesOf(conditions); len(r.points) > 1 { // two fields may share a row
 			return false
 		}
 	case s.isAnyTime(c.Args[0]):
-		r.function, r.fields, r.time = map[client.Function]client.Function{client.Min: client.First, client.Max: client.Last}[r.function], witnesses, true
+		r.function = map[client.Function]client.Function{client.Min: client.First, client.Max: client.Last}[r.function]
+		r.points, r.time = s.witnessesOf(conditions), true
 	default:
 		column, ok := s.column(c.Args[0], source.Numbers, source.Text)
 		isText := ok && s.table.Members[column].Role == source.Text
 		if !ok || isText && !slices.Contains([]client.Function{client.Count, client.First, client.Last}, r.function) {
 			return false
 		}
-		r.fields = []int{column}
+		r.points = s.pointsOf([]int{column}, conditions)
 	}
 	g.results = append(g.results, r)
-	return r.function != ""
+	return r.function != "" && r.points != nil
 }
 
 // countsRows reports whether count has no argument that could be NULL.

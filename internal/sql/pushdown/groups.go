@@ -21,16 +21,20 @@ type groups struct {
 	results []result
 	// total says that there is one row, even of no points.
 	total bool
-	// A group has a row if one of the witnesses has a point there that passes where.
-	witnesses []int
-	where     string
+	// A group has a row if any of the witnesses has a point there.
+	witnesses []points
 }
 
-// result is a function of the points of some fields that pass a condition. Only a time has more than one field.
+// points is those of a field that pass a condition.
+type points struct {
+	field int
+	where string
+}
+
+// result is a function of some points. Only a time is that of several fields'.
 type result struct {
 	function client.Function
-	fields   []int
-	where    string
+	points   []points
 	time     bool // of the point that the function selects
 	of       value.Type
 }
@@ -41,6 +45,7 @@ type request struct {
 	role      source.Role
 	fields    []int
 	functions []client.Function
+	witness   bool // it gives no result
 }
 
 func (g *groups) Columns() []value.Column {
@@ -54,16 +59,16 @@ func (g *groups) Columns() []value.Column {
 	return columns
 }
 
-// requests returns the fewest that give the results and the rows. Fields that need the same functions share one, and
+// requests returns the fewest that give the results, and then the rows. Fields that need the same functions share one, and
 // energy goes with no other.
 func (g *groups) requests() (all []request) {
 	var each []request
-	need := func(where string, field int, f client.Function) {
+	need := func(p points, f client.Function) {
 		at := slices.IndexFunc(each, func(r request) bool {
-			return r.where == where && r.fields[0] == field && (f == "" || f == r.functions[0] || f != client.Energy && r.functions[0] != client.Energy)
+			return r.where == p.where && r.fields[0] == p.field && (f == "" || f == r.functions[0] || f != client.Energy && r.functions[0] != client.Energy)
 		})
 		if at < 0 {
-			at, each = len(each), append(each, request{where: where, role: g.table.Members[field].Role, fields: []int{field}})
+			at, each = len(each), append(each, request{where: p.where, role: g.table.Members[p.field].Role, fields: []int{p.field}, witness: f == ""})
 		}
 		if !slices.Contains(each[at].functions, f) && (f != "" || len(each[at].functions) == 0) {
 			each[at].functions = append(each[at].functions, cmp.Or(f, client.Count))
@@ -71,16 +76,16 @@ func (g *groups) requests() (all []request) {
 		}
 	}
 	for _, r := range g.results {
-		for _, field := range r.fields {
-			need(r.where, field, r.function)
+		for _, p := range r.points {
+			need(p, r.function)
 		}
 	}
 	for i := 0; i < len(g.witnesses) && !g.total; i++ {
-		need(g.where, g.witnesses[i], "")
+		need(g.witnesses[i], "")
 	}
 	for _, r := range each {
 		at := slices.IndexFunc(all, func(o request) bool {
-			return o.where == r.where && o.role == r.role && slices.Equal(o.functions, r.functions) && len(o.fields) < mostFields
+			return o.where == r.where && o.role == r.role && o.witness == r.witness && slices.Equal(o.functions, r.functions) && len(o.fields) < mostFields
 		})
 		if at < 0 {
 			all = append(all, r)
@@ -108,6 +113,9 @@ func (g *groups) Explain() string {
 		text := fmt.Sprintf("%s of %s", strings.Trim(fmt.Sprint(r.functions), "[]"), strings.Join(g.namesOf(r.fields), ", "))
 		if r.where != "" {
 			text += " where " + r.where
+		}
+		if r.witness {
+			text = "if need be, " + text
 		}
 		parts = append(parts, text)
 	}
@@ -143,8 +151,14 @@ func (g *groups) Scan(ctx context.Context, columns []int) (tree.Rows, error) {
 		for _, r := range j.requests {
 			asked = append(asked, g.clientRequest(r))
 		}
+		enough := func(page client.Scope, answers []*client.Aggregates) (bool, error) {
+			if len(answers) == 0 || len(answers) != slices.IndexFunc(j.requests, func(r request) bool { return r.witness }) {
+				return false, nil
+			}
+			return g.hasEveryGroup(ctx, page, answers)
+		}
 		if len(asked) > 0 && !g.table.Empty() {
-			for page, err := range g.table.Snapshot.Client.AggregatesTogether(ctx, g.table.Scope(g.table.Fields()), g.namesOf(g.labels), asked) {
+			for page, err := range g.table.Snapshot.Client.AggregatesTogether(ctx, g.table.Scope(g.table.Fields()), g.namesOf(g.labels), asked, enough) {
 				if err == nil {
 					err = j.addPage(page)
 				}

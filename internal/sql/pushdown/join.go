@@ -49,11 +49,11 @@ func newJoiner(g *groups, columns []int, out *source.Sink) *joiner {
 	}
 	for _, r := range g.results {
 		var slots []int
-		for _, field := range r.fields {
+		for _, p := range r.points {
 			i := slices.IndexFunc(j.requests, func(q request) bool {
-				return q.where == r.where && slices.Contains(q.fields, field) && slices.Contains(q.functions, r.function)
+				return q.where == p.where && slices.Contains(q.fields, p.field) && slices.Contains(q.functions, r.function)
 			})
-			slots = append(slots, j.slots[slot{i, g.table.Members[field]}])
+			slots = append(slots, j.slots[slot{i, g.table.Members[p.field]}])
 		}
 		j.sources = append(j.sources, slots)
 	}
