@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/internal/sql/source"
+	"github.com/shardline/shardline/internal/sql/syntax"
 	"github.com/shardline/shardline/internal/sql/tree"
 	"github.com/shardline/shardline/internal/sql/value"
 )
@@ -79,6 +80,8 @@ func (c *Catalog) Functions(name string) []*tree.Function {
 		return is(boolean, no, types{value.Regclass})
 	case "to_regclass":
 		return is(value.Regclass, c.toRegclass, types{str})
+	case "to_regtype":
+		return is(value.Regtype, toRegtype, types{str})
 	case "format_type":
 		f := is(str, formatType, types{oid, integer})
 		f[0].TakesNulls = true
@@ -99,8 +102,24 @@ func (c *Catalog) Functions(name string) []*tree.Function {
 		return is(str, always(value.Null), types{oid}, types{oid, boolean})
 	case "pg_get_indexdef":
 		return is(str, always(value.Null), types{oid}, types{oid, integer, boolean})
+	case "pg_table_size", "pg_relation_size", "pg_total_relation_size": // which is not known
+		return is(value.Int8, always(value.Null), types{value.Regclass})
+
+	// Clients call these only with nulls, or on no rows.
 	case "pg_get_expr":
 		return is(str, nil, types{value.NodeTree, oid}, types{value.NodeTree, oid, boolean})
+	case "pg_size_pretty":
+		return is(str, nil, types{value.Int8})
+	case "array_to_string":
+		return is(str, nil, types{value.ACLItem.Array(), str})
+	case "json_build_object":
+		f := is(value.JSON, nil, types{value.Unknown})
+		f[0].Variadic, f[0].TakesNulls = true, true
+		return f
+	case "_pg_expandarray":
+		f := is(value.Record, nil, types{value.Int2Vector})
+		f[0].Kind, f[0].Columns = tree.SetReturning, []value.Column{{Name: "x", Type: value.Int2}, {Name: "n", Type: integer}}
+		return f
 	}
 	return c.Source.Functions(name)
 }
@@ -142,6 +161,15 @@ func (c *Catalog) toRegclass(a args) (value.Value, error) {
 		return value.Null, nil
 	}
 	return value.NewInt(oid), err
+}
+
+// toRegtype refuses a name that may be one of SQL's other spellings, such as int.
+func toRegtype(a args) (value.Value, error) {
+	t, err := value.ParseText(value.Regtype, a[0].Text(), nil)
+	if err != nil && !syntax.NeedsQuotes(a[0].Text()) {
+		return value.Null, nil
+	}
+	return t, err
 }
 
 func formatType(a args) (value.Value, error) {

@@ -107,7 +107,7 @@ func (c *conn) query(text string) error {
 	}
 	defer c.closePortal("")
 	for _, command := range commands {
-		p, err := c.openPortal("", &statement{command: command}, nil)
+		p, err := c.openPortal(&statement{command: command}, &pgproto3.Bind{})
 		if err != nil {
 			return err
 		}
@@ -158,11 +158,10 @@ func (c *conn) bind(m *pgproto3.Bind) error {
 	if err != nil {
 		return err
 	}
-	values, err := c.parseParams(s.params, m)
-	if err != nil {
-		return err
+	if len(m.Parameters) != len(s.params) {
+		return value.Errorf(value.ProtocolViolation, "bind message supplies %d parameters, but the statement requires %d", len(m.Parameters), len(s.params))
 	}
-	p, err := c.openPortal(m.DestinationPortal, s, values)
+	p, err := c.openPortal(s, m)
 	if err != nil {
 		return err
 	}
@@ -175,12 +174,9 @@ func (c *conn) bind(m *pgproto3.Bind) error {
 	return nil
 }
 
-func (c *conn) parseParams(types []value.Type, m *pgproto3.Bind) ([]value.Value, error) {
-	if len(m.Parameters) != len(types) {
-		return nil, value.Errorf(value.ProtocolViolation, "bind message supplies %d parameters, but the statement requires %d", len(m.Parameters), len(types))
-	}
+func parseParams(types []value.Type, m *pgproto3.Bind, settings *value.Settings) ([]value.Value, error) {
 	formats, err := formatsOf(m.ParameterFormatCodes, len(types))
-	values, settings := make([]value.Value, len(types)), c.valueSettings()
+	values := make([]value.Value, len(types))
 	for i := 0; i < len(types) && err == nil; i++ {
 		switch raw := m.Parameters[i]; {
 		case raw == nil:

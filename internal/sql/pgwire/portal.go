@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
+
 	"github.com/shardline/shardline/internal/sql/bind"
 	"github.com/shardline/shardline/internal/sql/exec"
 	"github.com/shardline/shardline/internal/sql/pushdown"
@@ -80,7 +82,8 @@ func (r *result) finish(why error) {
 var errPortalClosed = value.Errorf(value.InvalidCursorName, "the portal is closed")
 
 // openPortal binds a statement. The unnamed portal replaces the last one.
-func (c *conn) openPortal(name string, s *statement, values []value.Value) (*portal, error) {
+func (c *conn) openPortal(s *statement, m *pgproto3.Bind) (*portal, error) {
+	name := m.DestinationPortal
 	if name != "" && c.portals[name] != nil {
 		return nil, value.Errorf(value.DuplicateCursor, "cursor %q already exists", name)
 	}
@@ -92,26 +95,30 @@ func (c *conn) openPortal(name string, s *statement, values []value.Value) (*por
 	var columns []value.Column
 	if query := queryOf(s.command); query != nil {
 		var err error
-		if p.result, err = c.bindQuery(query, s, values); err != nil {
+		if p.result, err = c.bindQuery(query, s, m); err != nil {
 			return nil, err
 		}
 		columns = p.result.query.Columns
+		for _, param := range m.Parameters {
+			p.bytes += parsedShare * len(param)
+		}
 	} else if name == "" {
 		p.bytes = 0 // ROLLBACK and CLOSE must work when the memory is spent
-	}
-	for _, v := range values {
-		p.bytes += v.Bytes()
 	}
 	p.columns = c.columnsOf(s.command, columns)
 	return p, c.addPortal(name, p)
 }
 
-func (c *conn) bindQuery(query *syntax.Select, s *statement, values []value.Value) (*result, error) {
+func (c *conn) bindQuery(query *syntax.Select, s *statement, m *pgproto3.Bind) (*result, error) {
 	r := &result{budget: c.server.Budget, snapshot: c.snapshot(), usedAt: time.Now()}
 	r.ctx, r.stop = context.WithCancelCause(c.ctx)
-	err := c.stoppably(r.ctx, r.stop, func() (err error) {
+	err := c.stoppably(r.ctx, r.stop, func() error {
 		var names tree.Catalog
 		names, r.settings = c.catalogOver(r.ctx, r.snapshot)
+		values, err := parseParams(s.params, m, r.settings)
+		if err != nil {
+			return err
+		}
 		if r.query, err = bind.Bind(r.ctx, query, names, r.settings, s.params, values); err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ func (c *conn) signIn() error {
 	if c.defaults, err = startingParameters(c.server.Version, start.Parameters); err != nil {
 		return err
 	}
-	c.transaction.reset(c.defaults)
+	c.reset(c.defaults)
 	c.send(&pgproto3.AuthenticationOk{})
 	c.report()
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.id, SecretKey: c.secret[:]})

@@ -23,9 +23,12 @@ type statement struct {
 	bytes   int
 }
 
+// parsedShare is about how many times larger text becomes when it is parsed.
+const parsedShare = 32
+
 // statementBytes is about the size of a parsed statement.
 func statementBytes(m *pgproto3.Parse) int {
-	return 1<<10 + len(m.Name) + 32*len(m.Query) + 4*len(m.ParameterOIDs)
+	return 1<<10 + len(m.Name) + parsedShare*len(m.Query) + 4*len(m.ParameterOIDs)
 }
 
 // queryOf returns the query in a command, or nil.
@@ -124,13 +127,9 @@ func (c *conn) prepare(name string, s *statement) error {
 	return nil
 }
 
-func (c *conn) valueSettings() *value.Settings {
-	return &value.Settings{Zone: c.current.zone, Now: c.now(), User: c.user, Database: c.database, Show: c.current.show}
-}
-
 // catalogOver returns all that a statement can name, and its settings.
 func (c *conn) catalogOver(ctx context.Context, snapshot Snapshot) (*catalog.Catalog, *value.Settings) {
-	settings := c.valueSettings()
+	settings := &value.Settings{Zone: c.current.zone, Now: c.now(), User: c.user, Database: c.database, Show: c.current.show}
 	names := catalog.Over(ctx, snapshot, catalog.Session{ID: c.id, Settings: settings, Parameters: c.current.values})
 	settings.Names = names
 	return names, settings
