@@ -150,7 +150,7 @@ func (c *Catalog) NameOf(t value.Type, oid int64) (string, bool) {
 // OIDOf implements value.Names.
 func (c *Catalog) OIDOf(t value.Type, text string) (int64, error) {
 	schema, name, ok := splitName(text)
-	switch {
+	switch name = value.CutName(name); {
 	case !ok:
 	case t == value.Regclass:
 		r, err := c.find(func(r relation) bool { return r.isNamed(schema, name) })

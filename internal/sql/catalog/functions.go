@@ -88,6 +88,8 @@ func (c *Catalog) Functions(name string) []*tree.Function {
 		return f
 	case "quote_ident":
 		return is(str, func(a args) (value.Value, error) { return value.NewText(quoted(a[0].Text())), nil }, types{str})
+	case "parse_ident":
+		return is(value.TextArray, parseIdent, types{str})
 	case "has_table_privilege", "has_any_column_privilege", "has_schema_privilege", "has_database_privilege":
 		return is(boolean, hasPrivilege, types{str, str}, types{oid, str}, types{value.Name, str, str}, types{value.Name, oid, str})
 
@@ -170,6 +172,16 @@ func toRegtype(a args) (value.Value, error) {
 		return value.Null, nil
 	}
 	return t, err
+}
+
+func parseIdent(a args) (value.Value, error) {
+	schema, name, ok := splitName(a[0].Text())
+	if !ok {
+		return value.Null, value.Unsupported("parse_ident of %q", a[0].Text())
+	} else if schema == "" {
+		return value.NewArray(args{value.NewText(name)}), nil
+	}
+	return value.NewArray(args{value.NewText(schema), value.NewText(name)}), nil
 }
 
 func formatType(a args) (value.Value, error) {

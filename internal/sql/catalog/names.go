@@ -5,10 +5,9 @@ import (
 	"strings"
 
 	"github.com/shardline/shardline/internal/sql/syntax"
-	"github.com/shardline/shardline/internal/sql/value"
 )
 
-const namePattern = `("(?:[^"]|"")+"|[^\s".]+)`
+const namePattern = `("(?:[^"]|"")+"|[A-Za-z_[:^ascii:]][\w$[:^ascii:]]*)`
 
 var qualifiedName = regexp.MustCompile(`^\s*(?:` + namePattern + `\s*\.\s*)?` + namePattern + `\s*$`)
 
@@ -23,14 +22,14 @@ func splitName(text string) (schema, name string, ok bool) {
 
 func unquoted(name string) string {
 	if strings.HasPrefix(name, `"`) {
-		return value.CutName(strings.ReplaceAll(name[1:len(name)-1], `""`, `"`))
+		return strings.ReplaceAll(name[1:len(name)-1], `""`, `"`)
 	}
-	return value.CutName(strings.Map(func(r rune) rune {
+	return strings.Map(func(r rune) rune {
 		if r >= 'A' && r <= 'Z' {
 			return r + 'a' - 'A'
 		}
 		return r
-	}, name))
+	}, name)
 }
 
 // quoted is PostgreSQL's quote_ident.

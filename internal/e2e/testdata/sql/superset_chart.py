@@ -14,12 +14,13 @@ os.environ.update(SUPERSET_HOME=home.name, SUPERSET_CONFIG_PATH=str(settings))
 def start():
     import flask_migrate
     import superset.app
+    from superset.extensions import appbuilder
 
     app = superset.app.create_app()
     with app.app_context():
         flask_migrate.upgrade()
-        app.appbuilder.add_permissions(update_perms=True)
-        security = app.appbuilder.sm
+        appbuilder.add_permissions(update_perms=True)
+        security = appbuilder.sm
         security.sync_role_definitions()
         security.add_user("me", "me", "me", "me@localhost", security.find_role("Admin"), "me")
     client = app.test_client()
