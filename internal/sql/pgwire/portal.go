@@ -128,7 +128,7 @@ func (c *conn) bindQuery(query *syntax.Select, s *statement, m *pgproto3.Bind) (
 		if r.query.Root, err = pushdown.Rewrite(r.ctx, r.query.Root, r.settings); err != nil {
 			return err
 		}
-		return checkWidth(r.query.Columns)
+		return nil
 	})
 	if err != nil {
 		r.finish(err)

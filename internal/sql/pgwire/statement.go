@@ -12,9 +12,6 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// maxColumns is PostgreSQL's limit for a result.
-const maxColumns = 1664
-
 // statement is a command with the types of its parameters. Its query is bound anew for each run.
 type statement struct {
 	command syntax.Command // nil for an empty query
@@ -91,13 +88,6 @@ func (c *conn) check(command syntax.Command) error {
 	return nil
 }
 
-func checkWidth(columns []value.Column) error {
-	if len(columns) > maxColumns {
-		return value.Errorf(value.ProgramLimitExceeded, "a result can have at most %d columns", maxColumns)
-	}
-	return nil
-}
-
 // prepare finds a statement's types, and keeps it under a name.
 func (c *conn) prepare(name string, s *statement) error {
 	if err := c.check(s.command); err != nil {
@@ -116,9 +106,6 @@ func (c *conn) prepare(name string, s *statement) error {
 		if err != nil {
 			return err
 		}
-	}
-	if err := checkWidth(s.columns); err != nil {
-		return err
 	}
 	if err := c.server.Budget.Take(s.bytes); err != nil {
 		return err

@@ -110,6 +110,9 @@ func invalidBinary(t Type) error {
 
 // ParseBinary reads a binary form. The value does not keep src.
 func ParseBinary(t Type, src []byte) (Value, error) {
+	if t == Char && string(src) == "\x00" {
+		src = nil
+	}
 	switch t {
 	case JSONB:
 		if len(src) == 0 || src[0] != jsonbVersion {

@@ -140,6 +140,9 @@ func parseMoment(t Type, text string, s *Settings) (Value, error) {
 			return Null, err
 		}
 	}
+	if fraction := fractionMicros(m[7]); t == Timestamptz { // which may round up to a second at which the offset changes
+		return NewInt(FromLocal(date.UnixMicro()+clock-fraction, zone) + fraction), nil
+	}
 	return moment(t, date.Unix()/86400, clock, zone), nil
 }
 

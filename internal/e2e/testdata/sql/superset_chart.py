@@ -1,5 +1,6 @@
 """Adds the server at a URL to a new Superset, then the table scada, and asks for its charts, all through Superset's own API."""
 
+import contextlib
 import os
 import pathlib
 import sys
@@ -13,10 +14,10 @@ os.environ.update(SUPERSET_HOME=home.name, SUPERSET_CONFIG_PATH=str(settings))
 
 def start():
     import flask_migrate
-    import superset.app
+    from superset.app import create_app
     from superset.extensions import appbuilder
 
-    app = superset.app.create_app()
+    app = create_app()
     with app.app_context():
         flask_migrate.upgrade()
         appbuilder.add_permissions(update_perms=True)
@@ -24,7 +25,8 @@ def start():
         security.sync_role_definitions()
         security.add_user("me", "me", "me", "me@localhost", security.find_role("Admin"), "me")
     client = app.test_client()
-    client.post("/login/", data={"username": "me", "password": "me"})
+    token = client.post("/api/v1/security/login", json={"username": "me", "password": "me", "provider": "db"}).json["access_token"]
+    client.environ_base["HTTP_AUTHORIZATION"] = "Bearer " + token
     return client
 
 
@@ -42,7 +44,8 @@ def chart(**query):
     return [list(row.values()) for row in result["data"]], "JOIN" in result["query"]
 
 
-client = start()
+with contextlib.redirect_stdout(sys.stderr):
+    client = start()
 connection = {"database_name": "Shardline", "sqlalchemy_uri": sys.argv[1]}
 ask("database/test_connection/", connection)
 database = ask("database/", connection)["id"]
