@@ -125,10 +125,8 @@ func (c *conn) bindQuery(query *syntax.Select, s *statement, m *pgproto3.Bind) (
 		if s.columns != nil && !slices.Equal(s.columns, r.query.Columns) {
 			return value.Errorf(value.FeatureNotSupported, "cached plan must not change result type") // drivers know these words
 		}
-		if r.query.Root, err = pushdown.Rewrite(r.ctx, r.query.Root, r.settings); err != nil {
-			return err
-		}
-		return nil
+		r.query.Root, err = pushdown.Rewrite(r.ctx, r.query.Root, r.settings)
+		return err
 	})
 	if err != nil {
 		r.finish(err)
