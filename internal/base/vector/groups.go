@@ -117,7 +117,7 @@ func (g *Groups) Unpack(dst []int64, src []byte, limit int, p *Packing) (size in
 			return g.decodeAsm(to, len(dst), src, codes, limit, p, toDecimals)
 		}
 	}
-	fields := tail(dst)
+	fields := Tail(dst)
 	size = g.Decode(fields, src, limit)
 	if p == nil {
 		WidenSingles(Values(dst), fields)
@@ -152,8 +152,8 @@ func (g *Groups) decodeGo(dst []int32, src []byte, at, limit int) int {
 	return at
 }
 
-// tail returns memory for len(dst) numbers that Widen or WidenSingles may turn into dst. It lies within dst's capacity.
-func tail(dst []int64) []int32 {
+// Tail returns memory for len(dst) numbers that Widen or WidenSingles may turn into dst. It lies within dst's capacity.
+func Tail(dst []int64) []int32 {
 	buffer := dst[:padded(len(dst))]
 	halves := unsafe.Slice((*int32)(unsafe.Pointer(unsafe.SliceData(buffer))), 2*len(buffer)) //nolint:gosec // same size, no pointers
 	return halves[len(halves)-PaddedGroups(len(dst)):][:len(dst)]

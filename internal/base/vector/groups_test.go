@@ -139,8 +139,8 @@ func BenchmarkGroups(b *testing.B) {
 		{"plain", func() { Unpack(dst, src, &p) }},
 		{"direct", func() { direct.Unpack(dst, src, 512, &p) }},
 		{"stepwise", func() { steps.Unpack(dst, src, 512, &p) }},
-		{"directFields", func() { direct.Decode(tail(dst), src, 512) }},
-		{"stepwiseFields", func() { steps.Decode(tail(dst), src, 512) }},
+		{"directFields", func() { direct.Decode(Tail(dst), src, 512) }},
+		{"stepwiseFields", func() { steps.Decode(Tail(dst), src, 512) }},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			for b.Loop() {

@@ -67,6 +67,13 @@ func SlopeOf(n, run, runErr, rise, riseErr float64) (slope, doubt float64) {
 	return slope, float64((riseErr+float64(size*runErr))*(1.001/least)) + float64(size*Epsilon)
 }
 
+// LineFrom returns the sums of the bucket's offsets from an anchor, and the SlopeOf those.
+func (b *Guess) LineFrom(anchorT int64, anchorV float64) (run, rise, slope, doubt float64) {
+	run, rise = b.SumT-float64(b.N*float64(anchorT-b.OriginT)), b.SumV-float64(b.N*(anchorV-b.OriginV))
+	slope, doubt = SlopeOf(b.N, run, b.ErrT+float64(math.Abs(run)*Epsilon), rise, b.ErrV+float64(math.Abs(rise)*Epsilon))
+	return run, rise, slope, doubt
+}
+
 // Run guesses the pick of each bucket but the last, which is only looked ahead to. It stops after the first that is
 // outside its bucket, and returns how many it guessed.
 func (g *Guesses) Run(buckets []Guess) int {
@@ -77,7 +84,7 @@ func (g *Guesses) Run(buckets []Guess) int {
 	for k := range len(buckets) - 1 {
 		b, next := &buckets[k], &buckets[k+1]
 		t, v := g.Lists[b.List].T[b.First:b.End], g.Lists[b.List].V[b.First:b.End]
-		run, rise := next.SumT-float64(next.N*float64(anchorT-next.OriginT)), next.SumV-float64(next.N*(anchorV-next.OriginV))
+		run, rise, slope, doubt := next.LineFrom(anchorT, anchorV)
 		var top, second uint64
 		for i := range t {
 			area := float64(run*(float64(v[i]*Scale)-anchorV)) - float64(rise*float64(t[i]-anchorT))
@@ -86,8 +93,7 @@ func (g *Guesses) Run(buckets []Guess) int {
 		}
 		pick := placeMask - int(top&placeMask)
 		b.Run, b.Rise, b.Pick, b.PickT, b.PickV = run, rise, b.First+pick, t[pick], v[pick]
-		b.Slope, b.Doubt = SlopeOf(next.N, run, next.ErrT+float64(math.Abs(run)*Epsilon), rise, next.ErrV+float64(math.Abs(rise)*Epsilon))
-		b.Serves, b.Leads = false, false
+		b.Slope, b.Doubt, b.Serves, b.Leads = slope, doubt, false, false
 		if b.Doubt <= math.MaxFloat64 {
 			slop := float64(b.Doubt*float64(max(t[len(t)-1]-anchorT, anchorT-t[0])|1)) + Tiny
 			b.Serves, b.Leads = g.serves(b), float64(math.Float64frombits(top)*(1-0x1p-39))-math.Float64frombits(second) > 2.001*run*slop

@@ -6,7 +6,7 @@ const (
 	// PolynomialLen is how many values a polynomial gives.
 	PolynomialLen = 256
 	// PolynomialStep is how many of them the vector loops make at a time.
-	PolynomialStep = 64
+	PolynomialStep = 32
 )
 
 // abscissas has where a polynomial is taken for each value. They go from -1 in steps of 1/128.
@@ -22,23 +22,18 @@ func Abscissa(i int) float64 { return abscissas[i] }
 
 // Polynomial sets dst to the values of a polynomial from the first on, each with an offset added to its bits. It has one
 // or more terms, highest first, and goes by Horner's rule with fused multiply-adds. No result may be a NaN, as the bits
-// of those differ between processors.
+// of those differ between processors. If there are PolynomialLen, the offsets may be the Tail of dst.
 func Polynomial(dst []float64, offsets []int32, first int, terms []float64) {
 	u, offsets, done := abscissas[first:][:len(dst)], offsets[:len(dst)], 0
 	if tier != Portable && len(dst) >= PolynomialStep {
 		done = len(dst) &^ (PolynomialStep - 1)
 		polynomialAsm(&dst[0], &offsets[0], first, done, terms)
 	}
-	dst, offsets, u = dst[done:], offsets[done:], u[done:]
-	for i := range dst {
-		dst[i] = terms[0]
-	}
-	for _, term := range terms[1:] { // no value waits for another
-		for i := range dst {
-			dst[i] = math.FMA(dst[i], u[i], term)
+	for i := done; i < len(dst); i++ {
+		x := terms[0]
+		for _, term := range terms[1:] {
+			x = math.FMA(x, u[i], term)
 		}
-	}
-	for i := range dst {
-		dst[i] = math.Float64frombits(math.Float64bits(dst[i]) + uint64(offsets[i]))
+		dst[i] = math.Float64frombits(math.Float64bits(x) + uint64(offsets[i]))
 	}
 }

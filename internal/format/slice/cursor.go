@@ -89,7 +89,7 @@ func (c *cursor) smallColumn(dst []int32, spare []int64) bool {
 	}
 	c.at = start
 	ok := c.column(spare[:len(dst)], 0)
-	for i := range dst {
+	for i := len(dst) - 1; i >= 0; i-- { // the dst of a whole leaf may be the vector.Tail of spare
 		dst[i] = int32(spare[i])
 	}
 	return ok

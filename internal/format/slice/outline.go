@@ -11,6 +11,7 @@ import (
 type Outline struct {
 	t, v    sparing
 	mode    mode
+	curve   curve               // if it has any terms, the values are its own, and their fields are its offsets
 	largest int64               // how far the fields of decimals can be from keyBias
 	starts  [PageLen + 1]uint16 // of a page's nodes among its candidates
 }
@@ -67,13 +68,16 @@ func (o *Outline) Value(i int) float64 {
 	if o.v.isWhole {
 		return math.Float64frombits(uint64(o.v.whole[i]))
 	}
+	if o.curve.count > 0 {
+		return o.Values(i, i+1)[0]
+	}
 	return o.mode.value(o.v.base + o.v.unit*int64(o.v.fields[i]))
 }
 
 // Extremes returns the indexes of the first lowest and the first highest of the points [i, j).
 func (o *Outline) Extremes(i, j int) (low, high int) {
-	if o.v.isWhole {
-		low, high = vector.Extremes(vector.Values(o.v.whole[i:j]))
+	if o.v.isWhole || o.curve.count > 0 {
+		low, high = vector.Extremes(o.Values(i, j))
 	} else if o.v.unit != 0 {
 		low, high = vector.SingleExtremes(o.v.fields[i:j])
 	}
@@ -97,7 +101,12 @@ func (o *Outline) Times(i, j int) []int64 {
 // Values returns the values of the points [i, j).
 func (o *Outline) Values(i, j int) []float64 {
 	v := &o.v
-	if from, to := v.lacks(i, j); from < to {
+	if o.curve.count > 0 {
+		const aligned = ^(vector.PolynomialStep - 1)
+		if from, to := v.lacks(i&aligned, (j+vector.PolynomialStep-1)&aligned); from < to {
+			o.curve.values(vector.Values(v.whole[from:to]), v.fields[from:], from)
+		}
+	} else if from, to := v.lacks(i, j); from < to {
 		o.mode.expand(v.whole[from:to], v.fields[from:], vector.Packing{Base: v.base, Unit: v.unit})
 	}
 	return vector.Values(v.whole[i:j])
@@ -126,7 +135,7 @@ func (o *Outline) SumValues(i, j int) (sum, size float64) {
 		sum, largest := vector.SumSingles(v.fields[i:j])
 		return sum * vector.Scale, float64(n) * float64(largest) * vector.Scale
 	}
-	if v.isWhole || o.mode&modeNarrow != 0 || n < 8 {
+	if v.isWhole || o.curve.count > 0 || o.mode&modeNarrow != 0 || n < 8 {
 		values := o.Values(i, j)
 		_, sum, size = vector.Moments(vector.Bits(values), values)
 		return sum, size
@@ -187,20 +196,24 @@ func (o *Outline) decode(c *cursor, n int) bool {
 
 // reset makes room for n points.
 func (o *Outline) reset(n int) {
-	if cap(o.v.whole) < n+vector.GroupLen {
-		capacity := n + 2*vector.GroupLen
+	if cap(o.v.whole) < n+vector.PolynomialStep {
+		capacity := n + vector.PolynomialStep
 		if n > LeafLen { // pages differ in length
 			capacity += n / 4
 		}
 		o.t.fields, o.v.fields, o.t.whole, o.v.whole = make([]int32, capacity), make([]int32, capacity), make([]int64, capacity), make([]int64, capacity)
 	}
-	o.t.to, o.v.to = 0, 0
+	o.t.to, o.v.to, o.curve.count = 0, 0, 0
 }
 
 func (o *Outline) decodeValues(c *cursor, n int) bool {
 	start := c.at
 	o.mode = mode(c.b[start])
 	c.at++
+	if o.mode == 0 && c.b[c.at] == formPolynomial && n <= LeafLen {
+		o.v.isWhole = false
+		return c.curve(&o.curve, o.v.fields[:n], o.v.whole) && c.at == c.end
+	}
 	var g vector.Groups
 	o.v.isWhole = !o.planKeys(c, &g, n)
 	if o.v.isWhole {

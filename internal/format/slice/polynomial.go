@@ -147,7 +147,7 @@ func (c *curve) values(dst []float64, offsets []int32, first int) {
 // curve decodes a column of that form as far as its offsets. spare is as for smallColumn.
 func (c *cursor) curve(dst *curve, offsets []int32, spare []int64) bool {
 	head := c.take(4)
-	if head == nil || head[1]-1 >= maxTerms || len(offsets) > LeafLen {
+	if head == nil || head[1]-1 >= maxTerms {
 		return false
 	}
 	dst.count = int(head[1])
@@ -165,10 +165,15 @@ func (c *cursor) curve(dst *curve, offsets []int32, spare []int64) bool {
 // polynomial decodes a column of that form. dst needs capacity as for vector.Unpack.
 func (c *cursor) polynomial(dst []float64) bool {
 	var own curve
-	var offsets [LeafLen]int32
-	if len(dst) > LeafLen || !c.curve(&own, offsets[:len(dst)], vector.Bits(dst)) {
+	var offsets []int32
+	if len(dst) == LeafLen {
+		offsets = vector.Tail(vector.Bits(dst))
+	} else {
+		offsets = make([]int32, LeafLen)[:min(len(dst), LeafLen)]
+	}
+	if len(dst) > LeafLen || !c.curve(&own, offsets, vector.Bits(dst)) {
 		return false
 	}
-	own.values(dst, offsets[:], 0)
+	own.values(dst, offsets, 0)
 	return true
 }

@@ -20,58 +20,48 @@ const (
 type arcs struct {
 	quantum float64
 	widest  int32 // a code for the greatest bend and miss together
-	knots   [PageBlocks + vector.GroupLen]int32
-	bends   [PageBlocks]int32
-	misses  [PageBlocks]int32 // codes for missOf
+	times   [PageBlocks + vector.GroupLen]int64
+	knots   [PageBlocks + vector.GroupLen]float64 // above the base, and not scaled
+	bends   smalls
+	misses  smalls // codes for missOf
 }
 
-// KnotTime returns the time at which block b's arc begins, which is that of its first point. For the number of blocks
-// it returns where the last arc ends.
-func (p *SievePage) KnotTime(b int) int64 {
-	if b < p.blocks {
-		return p.firstOf(b)
-	}
-	return p.next + 1
+// Knots returns where the arcs of the blocks [a, b] begin, and where the last of them ends. An arc begins at the time of its
+// block's first point. The values count from the page's base, and are not scaled.
+func (p *SievePage) Knots(a, b int) (t []int64, v []float64) {
+	return p.arcs.times[a : b+2], p.arcs.knots[a : b+2]
 }
 
-// Knots fills dst with how far the knots from the first on are above a line. No time is 2^63 or more from the line's.
-func (p *SievePage) Knots(dst []float64, first int, l *vector.Line) {
-	base, quantum, origin, slope := p.base-l.V, p.arcs.quantum, l.T, l.Slope
-	last := len(dst) - 1
-	dst[last] = base + quantum*float64(p.arcs.knots[first+last]) - slope*float64(p.KnotTime(first+last)-origin)
-	dst = dst[:last]
-	knots := p.arcs.knots[first:][:len(dst)]
-	if p.step == 0 {
-		for k, t := range p.firsts[first:][:len(dst)] {
-			dst[k] = base + quantum*float64(knots[k]) - slope*float64(t-origin)
-		}
-		return
-	}
-	since, step := p.firstOf(first)-origin, p.step<<p.bits
-	for k := range dst {
-		dst[k] = base + quantum*float64(knots[k]) - slope*float64(since)
-		since += step
-	}
-}
+// IsEven reports whether block b is whole and its points are evenly spaced, as far as the next block's first.
+func (p *SievePage) IsEven(b int) bool { return p.step != 0 && b+1 < p.blocks }
 
 // Widest bounds how far any point of the page is from its arc's chord.
 func (p *SievePage) Widest() float64 { return p.arcs.quantum * missOf(p.arcs.widest) }
 
 // Arc returns how far the middle of block b's arc is above its chord, and how far its points can be from the arc.
 func (p *SievePage) Arc(b int) (bend, miss float64) {
-	return p.arcs.quantum * float64(p.arcs.bends[b]), p.arcs.quantum * missOf(p.arcs.misses[b])
+	return p.arcs.quantum * float64(p.arcs.bends.at(b)), p.arcs.quantum * missOf(p.arcs.misses.at(b))
 }
 
 // Highest bounds the magnitudes of the page's knots, bends and misses.
 func (p *SievePage) Highest() float64 { return p.arcs.quantum * (4 * mostQuanta) }
 
-func (a *arcs) decode(c *cursor, blocks int, spare []int64) bool {
-	head := c.take(3)
-	if head == nil {
+func (a *arcs) decode(c *cursor, p *SievePage, spare []int64) bool {
+	head, knots := c.take(3), a.knots[:p.blocks+1]
+	if head == nil || !c.column(vector.Bits(knots), modeDecimal) {
 		return false
 	}
 	a.quantum, a.widest = math.Float64frombits(uint64(le.Uint16(head))<<52), int32(head[2])
-	return c.smallColumn(a.knots[:blocks+1], spare) && c.smallColumn(a.bends[:blocks], spare) && c.smallColumn(a.misses[:blocks], spare)
+	knots = a.knots[:(len(knots)+3)&^3] // for the vector loop
+	clear(knots[p.blocks+1:])
+	vector.Shift(knots, knots, a.quantum/vector.Scale, 0)
+	if p.step == 0 {
+		copy(a.times[:], p.firsts[:p.blocks])
+	} else {
+		vector.Unpack(a.times[:p.blocks], noUnit[:], &vector.Packing{Base: p.start, Step: p.step << p.bits})
+	}
+	a.times[p.blocks] = p.next + 1
+	return a.bends.decode(c, p.blocks, spare) && a.misses.decode(c, p.blocks, spare)
 }
 
 // appendArcs fits arcs to a page's points, whose scaled base is given.

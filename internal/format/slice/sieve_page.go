@@ -216,7 +216,7 @@ func (p *SievePage) decode(c *cursor, hasArcs bool) bool {
 		if p.arcs == nil {
 			p.arcs = new(arcs)
 		}
-		if !p.arcs.decode(c, p.blocks, p.T) {
+		if !p.arcs.decode(c, p, p.T) {
 			return false
 		}
 	}

@@ -115,7 +115,9 @@ func (b *batch) fill(p *Part) (n int) {
 		}
 		b.setGuess(n)
 	}
-	b.setLists(n - 1)
+	if !b.sieve.Arcs {
+		b.setLists(n - 1)
+	}
 	return n
 }
 
@@ -204,6 +206,12 @@ func (b *batch) pick(p *Part, picks []Point, anchor Point) {
 	guessed := 0 // the guesses before this one follow from the true picks
 	for k := 0; k < len(picks); {
 		switch state := &b.states[k]; {
+		case b.sieve.Arcs:
+			pick, ok := b.pickOnArcs(p, k, anchor)
+			if !ok {
+				pick = b.search(p, k, anchor)
+			}
+			anchor = pick
 		case state.straight:
 			anchor = b.first(p, k) // areas shrink on the way to the mean, whatever the anchor
 		case state.unfit:

@@ -17,7 +17,7 @@ type sifting struct {
 	own, next []share // of the bucket to pick from, and of the one after it
 	batch     *batch
 	decoded   *slice.Detail
-	knots     *[slice.PageBlocks + 1]float64
+	arcs      arcSearch
 	cuts      []cut
 	plain     Sum
 	refined   bool // the line no longer comes from the sieves alone
@@ -48,7 +48,7 @@ func (p *Part) sift(picks []Point, edges []int, anchor Point, end ending) int {
 	s := &p.sifting
 	s.next = p.appendShares(s.next[:0], edges[0], edges[1], nil)
 	for k := 0; k < len(picks); k++ {
-		if len(s.next) == 1 && s.next[0].sifted && !s.next[0].sieve.Arcs && k+1 < len(picks) {
+		if len(s.next) == 1 && s.next[0].sifted && k+1 < len(picks) {
 			own := s.next[0]
 			if n := p.siftBatches(picks[k:], edges[k:], anchor, &own); n > 0 {
 				k, anchor, s.next = k+n, picks[k+n-1], append(s.next[:0], own)

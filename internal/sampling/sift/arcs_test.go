@@ -37,10 +37,9 @@ func TestPointsKeepToTheirArcs(t *testing.T) {
 func keepsToArc(page *slice.SievePage, block int, t int64, v float64) bool {
 	exactly := func(x float64) *big.Rat { return new(big.Rat).SetFloat64(x) }
 	times := func(x, y *big.Rat) *big.Rat { return new(big.Rat).Mul(x, y) }
-	var knots [2]float64
 	_, base := page.Origin()
-	page.Knots(knots[:], block, &vector.Line{V: base})
-	start, end := page.KnotTime(block), page.KnotTime(block+1)
+	ends, heights := page.Knots(block, block)
+	start, end, knots := ends[0], ends[1], [2]float64{heights[0] * vector.Scale, heights[1] * vector.Scale}
 	passed, left := big.NewRat(t-start, end-start), big.NewRat(end-t, end-start)
 	off := times(exactly(v), exactly(vector.Scale))
 	off.Sub(off, exactly(base)).Sub(off, times(exactly(knots[0]), left)).Sub(off, times(exactly(knots[1]), passed))
