@@ -93,3 +93,8 @@ func (r *Reader) MarkTime(m *Mark, s *Sieve, t int64) error {
 	}
 	return err
 }
+
+// HasLeaf reports whether opening a leaf will probably not wait.
+func (r *Reader) HasLeaf(index int) bool {
+	return r.run.file.src == nil || len(r.toPrefetch(unitID{index: index})) > 0
+}

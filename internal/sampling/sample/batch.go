@@ -19,10 +19,11 @@ const (
 // Whatever it cannot prove goes to pickSifted.
 type batch struct {
 	*source
-	shift int // from an index of the Part to one of the source
-	group int
-	pages [2]*slice.SievePage // the even one and the odd one
-	edges []int               // of the Part, from the first mark's on
+	shift  int // from an index of the Part to one of the source
+	group  int
+	pages  [2]*slice.SievePage // the even one and the odd one
+	edges  []int               // of the Part, from the first mark's on
+	beyond int                 // how many more edges the walk has
 
 	chain   vector.Guesses
 	marks   [batchLen + 2]slice.Mark
@@ -62,6 +63,7 @@ func (p *Part) siftBatches(picks []Point, edges []int, anchor Point, own *share)
 	b := p.sifting.batch
 	b.source, b.group, b.shift = own.source, group, own.source.from-p.groups[group].start
 	b.edges, b.marks[0], b.marks[1] = edges[:len(picks)+1], own.from, own.to
+	b.beyond, b.missing = len(edges)-len(b.edges), p.sifting.missing
 	b.turnTo(own.from.Page)
 	b.turnTo(own.to.Page)
 	b.setGuess(0)
@@ -76,6 +78,9 @@ func (p *Part) siftBatches(picks []Point, edges []int, anchor Point, own *share)
 		b.guesses[0], b.states[0], b.loose[0] = b.guesses[n], b.states[n], b.loose[n]
 	}
 	b.share(own, 0)
+	if b.missing == putsOff { // only a batch has guesses
+		b.missing = waits
+	}
 	return made
 }
 
@@ -209,13 +214,13 @@ func (b *batch) pick(p *Part, picks []Point, anchor Point) {
 		case b.sieve.Arcs:
 			pick, ok := b.pickOnArcs(p, k, anchor)
 			if !ok {
-				pick = b.search(p, k, anchor)
+				pick = b.search(p, k, anchor, anchor)
 			}
 			anchor = pick
 		case state.straight:
 			anchor = b.first(p, k) // areas shrink on the way to the mean, whatever the anchor
 		case state.unfit:
-			anchor = b.search(p, k, anchor)
+			anchor = b.search(p, k, anchor, anchor)
 		default:
 			if k >= guessed {
 				guessed = b.guess(k, len(picks), anchor)
@@ -257,22 +262,16 @@ func (b *batch) check(p *Part, k int, anchor Point) (pick Point, done bool) {
 	}
 	served = served || b.serves(k, &l)
 	t, v := b.points(g, g.First, g.End)
+	guess := Point{g.PickT, g.PickV}
 	switch inside := g.From <= g.Pick && g.Pick < g.To; {
 	case served && inside && (leads || l.leadsAll(t, v, g.Pick-g.First, l.reachOf(t[0], t[len(t)-1]))):
-		return Point{g.PickT, g.PickV}, true
+		return guess, true
 	case served && !inside && b.openEdge(p, k, &l):
 		return Point{}, false
+	case b.missing == awaited:
+		return b.putOff(p, k, guess), true
 	}
-	return b.search(p, k, anchor), true
-}
-
-// search returns bucket k's pick by the general search.
-func (b *batch) search(p *Part, k int, anchor Point) Point {
-	s := &p.sifting
-	s.own, s.next = append(s.own[:0], share{}), append(s.next[:0], share{})
-	b.share(&s.own[0], k)
-	b.share(&s.next[0], k+1)
-	return p.pickSifted(anchor, ahead{i: b.edges[k+1], j: b.edges[k+2]})
+	return b.search(p, k, anchor, guess), true
 }
 
 // loosen allows in bucket k's line for the next one's loose ends. It moves their origin to the anchor, as the guess did the sums'.

@@ -84,13 +84,20 @@ func (b *batch) first(p *Part, k int) Point {
 		return Point{e.T[1], e.V[1]}
 	case slice.Untimed:
 	}
-	return b.readEdge(p, k, 0)
+	if point, ok := b.readEdge(p, k, 0); ok {
+		return point
+	}
+	return b.putOff(p, k, Point{e.T[1], e.V[1]})
 }
 
-func (b *batch) readEdge(p *Part, k int, edge slice.DetailKind) Point {
+// readEdge is Part.readEdge for bucket k, unless the source is then awaited.
+func (b *batch) readEdge(p *Part, k int, edge slice.DetailKind) (_ Point, ok bool) {
 	var own share
 	b.share(&own, k)
-	return p.readEdge(&own, edge)
+	if p.readTimes(&own, cut{share: &own, kind: edge}.mark()); b.missing == awaited {
+		return Point{}, false
+	}
+	return p.readEdge(&own, edge), true
 }
 
 // openEdge replaces the rival that won bucket k's guess by what it stood for. It reports whether it could.
@@ -103,7 +110,10 @@ func (b *batch) openEdge(p *Part, k int, l *line) bool {
 	if !state.untimed[side] {
 		return !state.detailed[side] && b.openDetail(p, k, side, l)
 	}
-	point := b.readEdge(p, k, edge)
+	point, ok := b.readEdge(p, k, edge)
+	if !ok {
+		return false
+	}
 	b.chain.Lists[g.List].T[nearest], state.untimed[side] = point.T, false
 	g.From, g.To = min(g.From, nearest), max(g.To, nearest+1)
 	return true

@@ -50,6 +50,7 @@ func (p *Part) readEdge(own *share, edge slice.DetailKind) Point {
 func (p *Part) readTimes(own *share, m *slice.Mark) {
 	i, j := max(m.Rank-m.Doubt-1, 0), m.Rank+m.Doubt+1
 	if j <= own.timedTo {
+		own.expect(i)
 		return
 	}
 	bucket, near := own.to.Rank-own.from.Rank, int(own.price()/own.run.LeafBytesPerPoint())

@@ -14,6 +14,9 @@ type sifting struct {
 	timed  []timedEdge
 	misses Misses
 
+	missing missing // for the sources of batches
+	later   []int   // the buckets that were put off, by how many of the walk's edges are left from theirs on
+
 	own, next []share // of the bucket to pick from, and of the one after it
 	batch     *batch
 	decoded   *slice.Detail

@@ -14,9 +14,10 @@ type source struct {
 	sieve            *slice.Sieve // of the run, if the Part is to use it
 	loose            columns
 	size             int
-	missed, missedTo int   // how often its sieve has needed leaves, and the last point that it did
-	readFrom, readTo int   // the points that its last miss asked for
-	timedTo          int   // the end of those last asked for to learn a link's times
+	missed, missedTo int // how often its sieve has needed leaves, and the last point that it did
+	readFrom, readTo int // the points that its last miss asked for
+	timedTo          int // the end of those last asked for to learn a link's times
+	missing          missing
 	streamed         bool  // its leaves have been asked for
 	atHand           bool  // its leaves were read to find its ends
 	tall             bool  // whether it has a pyramid
@@ -121,6 +122,9 @@ func (s *source) points(i, j int) ([]int64, []float64) {
 
 // leaf returns the leaf of a run that has its points [i, j), and their indexes in it.
 func (s *source) leaf(i, j int) (o *slice.Outline, a, b int) {
+	if s.missing == awaited {
+		panic(putOff{})
+	}
 	o, err := s.open().LeafOutline(i / slice.LeafLen)
 	must(err)
 	a = i % slice.LeafLen
@@ -159,7 +163,12 @@ func (s *source) readLeaves(i, j int) bool {
 
 // miss starts to read the points [i, j) of a source that uses its sieve.
 func (s *source) miss(i, j int) {
+	defer s.expect(i)
 	if s.readFrom <= i && j <= s.readTo {
+		return
+	}
+	if s.missing == goesBack {
+		s.open().ReadStrayAhead(i, j)
 		return
 	}
 	if i > s.missedTo+slice.LeafLen {

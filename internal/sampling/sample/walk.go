@@ -67,7 +67,7 @@ func (p *Part) walk(dst []Point, edges []int, anchor Point, end ending) (all []P
 		n := p.plainBuckets(edges, len(picks))
 		switch {
 		case n == 0:
-			n = p.sift(picks, edges, anchor, end)
+			n = p.siftAhead(picks, edges, anchor, end)
 		case n == len(picks):
 			p.walkPlain(picks, edges, anchor, end)
 		default:
