@@ -74,13 +74,13 @@ func TestWidenInPlace(t *testing.T) {
 		}
 		got, want := make([]int64, n, padded(n)), make([]int64, n)
 		for i := range want {
-			tail(got)[i] = int32(r.Uint32())
-			want[i] = p.Base + p.Step*int64(i) + p.Unit*int64(tail(got)[i])
+			Tail(got)[i] = int32(r.Uint32())
+			want[i] = p.Base + p.Step*int64(i) + p.Unit*int64(Tail(got)[i])
 			if p.Decimal {
 				want[i] = int64(math.Float64bits(float64(want[i]) / math.Pow10(int(p.Digits))))
 			}
 		}
-		Widen(got, tail(got), &p)
+		Widen(got, Tail(got), &p)
 		if !slices.Equal(got, want) {
 			t.Fatalf("%+v gives %v, want %v", p, got, want)
 		}
@@ -92,9 +92,9 @@ func TestSinglesWidenAndRound(t *testing.T) {
 		got, rounded := make([]float64, n, padded(n)), make([]float64, n, padded(n))
 		for i := range got {
 			rounded[i] = math.Ldexp(r.NormFloat64(), r.IntN(280)-160)
-			tail(Bits(got))[i] = int32(math.Float32bits(float32(rounded[i])))
+			Tail(Bits(got))[i] = int32(math.Float32bits(float32(rounded[i])))
 		}
-		WidenSingles(got, tail(Bits(got)))
+		WidenSingles(got, Tail(Bits(got)))
 		RoundToSingles(rounded)
 		if !slices.Equal(Bits(got), Bits(rounded)) {
 			t.Fatalf("widened to %v, but rounded to %v", got, rounded)

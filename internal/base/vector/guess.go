@@ -77,7 +77,7 @@ func (b *Guess) LineFrom(anchorT int64, anchorV float64) (run, rise, slope, doub
 // Run guesses the pick of each bucket but the last, which is only looked ahead to. It stops after the first that is
 // outside its bucket, and returns how many it guessed.
 func (g *Guesses) Run(buckets []Guess) int {
-	if n := len(buckets) - 1; n > 0 && (tier == AVX512 || tier == AVX2 && g.suitsAVX2(buckets)) {
+	if n := len(buckets) - 1; n > 0 && tier != Portable {
 		return guessAsm(g, &buckets[0], n)
 	}
 	anchorT, anchorV := g.AnchorT, g.AnchorV
@@ -117,14 +117,4 @@ func (g *Guesses) serves(b *Guess) bool {
 		}
 	}
 	return b.Ranges <= GuessRanges
-}
-
-func (g *Guesses) suitsAVX2(buckets []Guess) bool {
-	first, last := g.AnchorT, g.AnchorT
-	for k := range buckets[:len(buckets)-1] {
-		b := &buckets[k]
-		t := g.Lists[b.List].T
-		first, last = min(first, t[b.First], buckets[k+1].OriginT), max(last, t[b.End-1], buckets[k+1].OriginT)
-	}
-	return last-first < longestAVX2
 }

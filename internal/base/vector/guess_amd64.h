@@ -2,27 +2,27 @@
 
 #define NEXT(field) (Guess__size+field)(R9)
 
-// POINTS sets SI and DI to the bucket's points, as it does R11 and R14, and CX to their number.
+// POINTS sets SI and DI to the bucket's points, as it does R11 and R14, CX to their number, and R15 to their reach.
 #define POINTS \
-	IMUL3Q $List__size, Guess_List(R9), AX        \
-	MOVQ   (Guesses_Lists+List_T)(R8)(AX*1), SI   \
-	MOVQ   (Guesses_Lists+List_V)(R8)(AX*1), DI   \
-	MOVQ   Guess_First(R9), AX                    \
-	MOVQ   Guess_End(R9), CX                      \
-	SUBQ   AX, CX                                 \
-	LEAQ   (SI)(AX*8), SI                         \
-	LEAQ   (DI)(AX*8), DI                         \
-	MOVQ   SI, R11                                \
-	MOVQ   DI, R14                                \
-	MOVQ   -8(SI)(CX*8), R15
+	IMUL3Q  $List__size, Guess_List(R9), AX      \
+	MOVQ    (Guesses_Lists+List_T)(R8)(AX*1), SI \
+	MOVQ    (Guesses_Lists+List_V)(R8)(AX*1), DI \
+	MOVQ    Guess_First(R9), AX                  \
+	MOVQ    Guess_End(R9), CX                    \
+	SUBQ    AX, CX                               \
+	LEAQ    (SI)(AX*8), SI                       \
+	LEAQ    (DI)(AX*8), DI                       \
+	MOVQ    SI, R11                              \
+	MOVQ    DI, R14                              \
+	MOVQ    -8(SI)(CX*8), R15                    \
+	SUBQ    R13, R15                             \
+	SUBQ    (SI), R13                            \
+	CMPQ    R15, R13                             \
+	CMOVQLT R13, R15
 
 // PROVE sets all of the bucket's results. It takes the run and the rise in X4 and X5, the two best keys in X10 and X11, the
-// pick's place in AX and the last point's time in R15. It leaves the pick's index in AX, and its time in R13.
+// pick's place in AX and the reach in R15. It leaves the pick's index in AX, and its time in R13.
 #define PROVE \
-	SUBQ         R13, R15                        \
-	SUBQ         (R11), R13                      \
-	CMPQ         R15, R13                        \
-	CMOVQLT      R13, R15                        \
 	ORQ          $1, R15                         \
 	MOVQ         (R11)(AX*8), R13                \
 	MOVQ         (R14)(AX*8), DX                 \

@@ -9,10 +9,28 @@
 	VPADDQ at(SI), Y7, Y0 \
 	VSUBPD Y8, Y0, Y0
 
+// FAR is SINCE for times that may be 2^51 or more from their origin. It converts their halves apart, and rounds once.
+#define FAR(at) \
+	VPADDQ   at(SI), Y7, Y0                 \
+	VPSUBQ   Y8, Y0, Y0                     \
+	VPSRLQ   $32, Y0, Y1                    \
+	VPBLENDD $0xaa, Y3, Y0, Y0              \
+	VPXOR    Y15, Y1, Y1                    \
+	VSUBPD   halves<>+0(SB), Y1, Y1         \
+	VADDPD   Y1, Y0, Y0
+
+DATA halves<>+0(SB)/8, $0x4530000080100000  // 2^84 + 2^63 + 2^52
+DATA halves<>+8(SB)/8, $0x4530000080100000
+DATA halves<>+16(SB)/8, $0x4530000080100000
+DATA halves<>+24(SB)/8, $0x4530000080100000
+DATA halves<>+32(SB)/8, $0x4530000080000000 // 2^84 + 2^63, for the high half
+DATA halves<>+40(SB)/8, $0x4330000000000000 // 2^52, for the low
+GLOBL halves<>(SB), RODATA|NOPTR, $48
+
 // FOUR ranks the areas of four points. DX points to the masks of their keys, which are zero past the last.
 // Y10 and Y11 have each lane's best two keys, and Y12 the places.
-#define FOUR(at) \
-	SINCE(at)               \
+#define FOUR(since, at) \
+	since(at)               \
 	VMULPD at(DI), Y13, Y1  \
 	VSUBPD Y6, Y1, Y1       \
 	VMULPD Y5, Y0, Y0       \
@@ -24,6 +42,22 @@
 	VMAXPD Y1, Y10, Y10     \
 	VMAXPD Y0, Y11, Y11     \
 	VPSUBQ Y14, Y12, Y12
+
+// ALL ranks the -CX points of a bucket.
+#define ALL(since, again) \
+again:                            \
+	MOVQ    $-const_GuessStep, DX \
+	CMPQ    CX, DX                \
+	CMOVQGT CX, DX                \
+	LEAQ    (BX)(DX*8), DX        \
+	FOUR(since, 0)                \
+	FOUR(since, 32)               \
+	FOUR(since, 64)               \
+	FOUR(since, 96)               \
+	ADDQ    $128, SI              \
+	ADDQ    $128, DI              \
+	ADDQ    $const_GuessStep, CX  \
+	JL      again
 
 // BEST_TWO merges the lanes of Y10 and Y11 with those that a shuffle has put in Y0 and Y1.
 #define BEST_TWO \
@@ -47,17 +81,19 @@ TEXT ·guess256(SB), NOSPLIT, $0-32
 	VPBROADCASTQ Guesses_AnchorT(R8), Y7
 	VBROADCASTSD Guesses_AnchorV(R8), Y6
 	LEAQ         ·keyMasks+(8*const_GuessStep)(SB), BX
+	VPBROADCASTQ halves<>+32(SB), Y15
+	VPBROADCASTQ halves<>+40(SB), Y3
 	MOVQ         n+16(FP), R12
 	XORQ         R10, R10
 
 bucket:
-	VPBROADCASTQ NEXT(Guess_OriginT), Y3
-	VPSUBQ       Y3, Y8, Y3
-	VBROADCASTSD NEXT(Guess_OriginV), Y15
-	VPADDQ       Y3, Y7, Y0
+	MOVQ         R13, AX
+	SUBQ         NEXT(Guess_OriginT), AX
+	VCVTSI2SDQ   AX, X8, X0
+	VBROADCASTSD X0, Y0
+	VBROADCASTSD NEXT(Guess_OriginV), Y1
+	VSUBPD       Y1, Y6, Y1
 	VPSUBQ       Y7, Y8, Y7
-	VSUBPD       Y8, Y0, Y0
-	VSUBPD       Y15, Y6, Y1
 	VBROADCASTSD NEXT(Guess_N), Y2
 	VMULPD       Y2, Y0, Y0
 	VMULPD       Y2, Y1, Y1
@@ -70,21 +106,12 @@ bucket:
 	VMOVDQA      Y9, Y12
 	VPXOR        X10, X10, X10
 	VPXOR        X11, X11, X11
+	MOVQ         R15, AX
+	SHRQ         $51, AX
+	JNZ          far
+	ALL(SINCE, near)
 
-points:
-	MOVQ    $-const_GuessStep, DX
-	CMPQ    CX, DX
-	CMOVQGT CX, DX
-	LEAQ    (BX)(DX*8), DX
-	FOUR(0)
-	FOUR(32)
-	FOUR(64)
-	FOUR(96)
-	ADDQ    $128, SI
-	ADDQ    $128, DI
-	ADDQ    $const_GuessStep, CX
-	JL      points
-
+ranked:
 	VEXTRACTF128 $1, Y10, X0
 	VEXTRACTF128 $1, Y11, X1
 	BEST_TWO
@@ -97,13 +124,17 @@ points:
 	VPBROADCASTQ (R11)(AX*8), Y7
 	VBROADCASTSD (R14)(AX*8), Y6
 	VMULPD       Y13, Y6, Y6
-	CMPQ         R15, (R11)
+	MOVQ         Guess_End(R9), DX
+	SUBQ         Guess_First(R9), DX
+	DECQ         DX
 	JNE          2(PC)
 	VPXOR        X11, X11, X11 // a lone point has no second
 	PROVE
 	GO_ON
 	MOVQ R10, made+24(FP)
 	RET
+	ALL(FAR, far)
+	JMP  ranked
 
 // CLEARS sets the lanes of y in which the offsets outweigh the doubt over the times, once op has joined both to the Lead's.
 #define CLEARS(op, y) \

@@ -130,7 +130,7 @@ func (p *SievePage) LevelAt(from, to *Mark, v float64) bool {
 // found is false if the page has none of that kind.
 func (p *SievePage) Detail(dst *Detail, m *Mark, kind DetailKind) (found bool, err error) {
 	b, candidate := m.Block, m.First
-	k, found := slices.BinarySearch(p.keys, int32(b*detailKinds+int(kind)))
+	k, found := find(p.keys, int32(b*detailKinds+int(kind)))
 	if !found {
 		return false, nil
 	}
@@ -159,6 +159,14 @@ func (p *SievePage) Detail(dst *Detail, m *Mark, kind DetailKind) (found bool, e
 
 // endOfTime follows a page's candidates, for vector.Ranks.
 var endOfTime = [vector.RankWindow]int64(slices.Repeat([]int64{math.MaxInt64}, vector.RankWindow))
+
+// find is slices.BinarySearch with no branch to mispredict, for keys that are not negative.
+func find(keys []int32, key int32) (at int, found bool) {
+	for n := len(keys); n > 1; n -= n / 2 {
+		at += n / 2 & int((keys[at+n/2-1]-key)>>31)
+	}
+	return at, at < len(keys) && keys[at] == key
+}
 
 // smalls is a decoded column of small numbers. If all are the same, as is usual on a steady clock, it holds only a few.
 type smalls struct {
