@@ -13,8 +13,14 @@ mutant link-in-old-file format/slice/sieve_links.go 'r.file.version >= Version4'
 mutant detail-drops-both-sides sampling/sample/batch_points.go '!opened || sign*offset*(1-2*epsilon) <=' '!opened || false && sign*offset*(1-2*epsilon) <=' ./internal/sampling/stitch -run SpikesOnBothSides
 mutant minute-beside-huge sampling/sample/minute.go '-minute < v[low] && v[high] < minute' 'low+high >= 0' ./internal/sampling/sample -run MinuteValues
 mutant arc-without-vertex sampling/sample/arcs.go 'math.Abs(rise) < 4*math.Abs(bend)' 'false' ./internal/sampling/stitch -run ArcsChangeNoPick
-mutant arc-sure-slope sampling/sample/arcs.go 'margin := l.slop(reach) +' 'margin :=' ./internal/sampling/stitch -run ArcsChangeNoPick
-mutant arc-floor-outside sampling/sample/arcs.go 'knots[1 : len(knots)-1]' 'knots[1:min(len(knots), 1+slice.PageBlocks-first-1)]' ./internal/sampling/stitch -run ArcsChangeNoPick
+mutant arc-sure-slope sampling/sample/arcs.go 'a.margin = l.slop(reach) +' 'a.margin =' ./internal/sampling/stitch -run ArcsChangeNoPick
+mutant arc-floor-outside sampling/sample/arcs.go ' && sure <= at && at < min(end, j)' ' && sure+at+end >= 0' ./internal/sampling/stitch -run ArcsChangeNoPick
+mutant arc-part-straight sampling/sample/arcs.go 'miss += math.Abs(bend) / (arcParts * arcParts)' '' ./internal/sampling/stitch -run ArcsChangeNoPick
+mutant arc-last-block sampling/sample/arcs.go 'next <= n && math.Abs(height(n+1)) >= limit' 'false' ./internal/sampling/stitch -run ArcsChangeNoPick
+mutant guess-put-off-kept sampling/sample/later.go 'k >= done {' 'k >= done && k%2 == 0 {' ./internal/sampling/stitch -run LinksChangeNoPick
+mutant guess-put-off-once sampling/sample/later.go 'k+1; met {' 'k+1; met || k > 0 {' ./internal/sampling/stitch -run LinksChangeNoPick
+mutant guess-beyond-ranges sampling/sample/batch.go 'g.Serves && g.Leads &&' 'g.Leads &&' ./internal/sampling/stitch -run SievesChangeNoPick
+mutant guess-beside-loose-end sampling/sample/batch.go 'if b.states[k+1].loose {' 'if false {' ./internal/sampling/stitch -run SievesChangeNoPick
 mutant arc-unrounded format/slice/sieve_arcs.go 'a.from, a.to, a.bend = quantum*float64(knots[k]), quantum*float64(knots[k+1]), quantum*float64(bends[k])' '' ./internal/sampling/sift -run KeepToTheirArcs
 mutant dropout-blurs-page format/slice/running.go ' || f.straight' '' ./internal/sampling/sift -run AboutOneLeaf
 mutant steady-leaves-apart format/slice/fields_line.go ' || v.base != base' '' ./internal/sampling/sample -run SteadyCounts

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/format/slice/colddisk"
 	"github.com/shardline/shardline/internal/format/slice/slicetest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
@@ -243,6 +244,9 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int, a
 				if err != nil {
 					tb.Fatal(err)
 				}
+				if s.runs[k].Len()%3 == 0 {
+					s.runs[k] = withoutLeavesAtHand(tb, &s.runs[k])
+				}
 			}
 		}
 		if last := len(all) - 1; last >= 0 && rng.IntN(2) == 0 {
@@ -254,6 +258,20 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int, a
 		i = j
 	}
 	return all
+}
+
+// slowDisk has no bytes at hand, so a walk puts off every bucket for which it can do so.
+type slowDisk struct{ *colddisk.Disk }
+
+func (slowDisk) Peek(int) []byte { return nil }
+
+func withoutLeavesAtHand(tb testing.TB, run *slice.Run) slice.Run {
+	var b slice.Builder
+	if err := b.Copy(run, nil); err != nil {
+		tb.Fatal(err)
+	}
+	data := b.Finish()
+	return noError(noError(slice.OpenFrom(slowDisk{colddisk.New(data, 512)}, len(data))).RunAt(0))
 }
 
 func inVersion4(tb testing.TB, run *slice.Run) slice.Run {
