@@ -25,3 +25,7 @@ mutant arc-unrounded format/slice/sieve_arcs.go 'a.from, a.to, a.bend = quantum*
 mutant dropout-blurs-page format/slice/running.go ' || f.straight' '' ./internal/sampling/sift -run AboutOneLeaf
 mutant steady-leaves-apart format/slice/fields_line.go ' || v.base != base' '' ./internal/sampling/sample -run SteadyCounts
 mutant steady-fractions format/slice/fields_line.go ' || v.mode != modeDecimal' '' ./internal/sampling/sample -run SteadyCounts
+mutant ramp-across-exponents sampling/sample/ramp.go ' || !repeats(ramp.Value(i), ramp.Value(k-1))' '' ./internal/sampling/sample -run RampsInDecimal
+mutant ramp-first-period sampling/sample/ramp.go '&ramp, j-period, j)' '&ramp, j-1, j)' ./internal/sampling/sample -run RampsInDecimal
+mutant ramp-rest-unsummed sampling/sample/ramp.go 's.v.AddTimes(lastPlace, inRest)' '_ = inRest' ./internal/sampling/sample -run RampsInDecimal
+mutant ramp-jumps format/slice/ramp.go ' || v != ramp.v.from(n)' '' ./internal/sampling/sample -run RampsInDecimal

@@ -1,14 +1,20 @@
 package sample
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
-// arcParts is how many parts an arc of evenly spaced points is cut into, so that only some of its points need be measured.
-const arcParts = 8
+const (
+	// arcParts is how many parts an arc of evenly spaced points is cut into, so that only some of its points need be measured.
+	arcParts = 8
+	// mostOpened is how many stretches of a bucket a batch measures. A reader holds as many leaves.
+	mostOpened = 4
+)
 
 // arcSearch finds where in a bucket its arcs may reach the pick's distance. docs/internals/sieve.md has the proof.
 type arcSearch struct {
@@ -136,9 +142,6 @@ func (p *Part) gatherArcs(own *share) {
 	s.prune()
 }
 
-// mostOnArcs is the most points that a batch measures for one bucket of a sieve of arcs. The general search opens the best first.
-const mostOnArcs = 2 * slice.LeafLen
-
 // pickOnArcs returns bucket k's pick from the points where its arcs reach, if lemma 2 proves one.
 func (b *batch) pickOnArcs(p *Part, k int, anchor Point) (pick Point, ok bool) {
 	from, to, next := &b.marks[k], &b.marks[k+1], &b.guesses[k+1]
@@ -149,26 +152,33 @@ func (b *batch) pickOnArcs(p *Part, k int, anchor Point) (pick Point, ok bool) {
 	if _, _, l.Slope, l.doubt = next.LineFrom(l.T, l.V); l.doubt > math.MaxFloat64 {
 		return Point{}, false
 	}
-	list := &b.chain.Lists[joinedList]
-	list.T, list.V = list.T[:0], list.V[:0]
-	for _, r := range p.sifting.arcs.find(p.farthest, b.source, from, to, &l, 0) {
-		i, j := max(r.i, from.Rank), min(r.j, to.Rank)
-		if i >= j {
+	found := p.sifting.arcs.find(p.farthest, b.source, from, to, &l, 0)
+	if len(found) > 1 {
+		slices.SortFunc(found, func(x, y reaching) int { return cmp.Compare(y.bound, x.bound) })
+	}
+	f, opened, top, floor := p.farthest, found[:0], -1.0, 0.0
+	for _, r := range found {
+		r.i, r.j = max(r.i, from.Rank), min(r.j, to.Rank)
+		if r.i >= r.j || r.bound < floor {
 			continue
 		}
-		if len(list.T) > mostOnArcs || j > b.chunkEnd(i, j) {
+		if len(opened) == mostOpened || r.j > b.chunkEnd(r.i, r.j) {
 			return Point{}, false
 		}
-		if len(list.T) == 0 { // the next pick lies about as far in
-			b.open().PrefetchLater((i + to.Rank - from.Rank) / slice.LeafLen)
+		if len(opened) == 0 { // the next pick lies about as far in
+			b.open().PrefetchLater((r.i + to.Rank - from.Rank) / slice.LeafLen)
 		}
-		b.add(b.source.points(i, j))
+		t, v := b.source.points(r.i, r.j)
+		reach := l.reachOf(t[0], t[len(t)-1])
+		if f.Find(t, v, &l.Line, reach, 0); f.Top > top {
+			pick, top, floor = Point{t[f.First], v[f.First]}, f.Top, max(floor, f.Top*(1-2*epsilon)-l.slop(reach))
+		}
+		opened = append(opened, r)
 	}
-	t, v := list.T, list.V
-	if len(t) == 0 {
-		return Point{}, false
+	rivals := 0
+	for _, r := range opened {
+		t, v := b.source.points(r.i, r.j)
+		rivals += l.rivals(pick, t, v)
 	}
-	f, reach := p.farthest, l.reachOf(t[0], t[len(t)-1])
-	f.Find(t, v, &l.Line, reach, 0)
-	return Point{t[f.First], v[f.First]}, l.leadsAll(t, v, f.First, reach)
+	return pick, rivals == 1 && top >= 0
 }

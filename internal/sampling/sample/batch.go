@@ -264,7 +264,7 @@ func (b *batch) check(p *Part, k int, anchor Point) (pick Point, done bool) {
 	t, v := b.points(g, g.First, g.End)
 	guess := Point{g.PickT, g.PickV}
 	switch inside := g.From <= g.Pick && g.Pick < g.To; {
-	case served && inside && (leads || l.leadsAll(t, v, g.Pick-g.First, l.reachOf(t[0], t[len(t)-1]))):
+	case served && inside && (leads || l.rivals(guess, t, v) == 1):
 		return guess, true
 	case served && !inside && b.openEdge(p, k, &l):
 		return Point{}, false

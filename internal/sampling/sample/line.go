@@ -65,13 +65,13 @@ func (l *line) leads(tp, dp, tq, dq float64) bool {
 	return dp-dq > l.doubt*math.Abs(tp-tq)+rounding && dp+dq > l.doubt*math.Abs(tp+tq)+rounding
 }
 
-// leadsAll reports whether one of some points beats all the others. None is farther than reach from the anchor, which is
-// under 2^63. A point that is beaten has the lesser offset, so the margin covers the roundings of leads.
-func (l *line) leadsAll(t []int64, v []float64, pick int, reach float64) bool {
-	lead := vector.Lead{Line: l.Line, Doubt: l.doubt}
-	lead.Since, lead.Offset = l.locate(Point{t[pick], v[pick]})
+// rivals returns how many of some points, in time order, a pick is not proved to beat. It is its own rival. No time is 2^63
+// or more from the anchor's. A point that is beaten has the lesser offset, so the margin covers the roundings of leads.
+func (l *line) rivals(pick Point, t []int64, v []float64) int {
+	lead, reach := vector.Lead{Line: l.Line, Doubt: l.doubt}, l.reachOf(min(t[0], pick.T), max(t[len(t)-1], pick.T))
+	lead.Since, lead.Offset = l.locate(pick)
 	lead.Margin = 2 * ((math.Abs(lead.Offset)+(math.Abs(l.Slope)+l.doubt)*reach)*epsilon + tiny)
-	return lead.Rivals(t, v) == 1
+	return lead.Rivals(t, v)
 }
 
 // mean estimates the sums of a bucket's points: of their times' offsets from an origin, and of their

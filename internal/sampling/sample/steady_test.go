@@ -1,11 +1,15 @@
 package sample_test
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
@@ -28,4 +32,25 @@ func TestSteadyCounts(t *testing.T) {
 			trial{t, r, &part, ts, vs}.checkWalk()
 		}
 	})
+}
+
+// Each ramp passes powers of two, and some pass zero. A few change their pace, their digits or their clock between leaves.
+func TestRampsInDecimalSteps(t *testing.T) {
+	var part sample.Part
+	for seed := range 12 * *seeds {
+		r := rand.New(rand.NewPCG(uint64(seed), 9))
+		n := 10_000 + r.IntN(30_000)
+		ts, vs := make([]int64, n), make([]float64, n)
+		count, rise, unit := r.Int64N(1<<r.IntN(44))-r.Int64N(20_000), int64(r.IntN(41)-20), math.Pow10(r.IntN(5))
+		for i, at := 0, int64(0); i < n; i, at, count = i+1, at+1e9, count+rise {
+			if i%slice.LeafLen == 0 && r.IntN(60) == 0 {
+				count, rise, at = count+r.Int64N(2), rise+r.Int64N(2), at+r.Int64N(2)
+			}
+			ts[i], vs[i] = at, float64(count)/unit
+		}
+		part.Reset([]slice.Run{buildRun(t, ts, vs)}, nil, nil, ts[0], ts[n-1])
+		m := 2 + n/(730+r.IntN(900))
+		wantT, wantV := reference.Chart(chart.LTTB, ts, vs, math.MinInt64, math.MaxInt64, m)
+		wantPoints(trial{t, r, &part, ts, vs}, fmt.Sprint("seed ", seed), lttb(nil, &part, lttbEdges(n, m)), wantT, wantV)
+	}
 }

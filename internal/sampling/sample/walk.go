@@ -91,7 +91,8 @@ func (p *Part) plainBuckets(edges []int, n int) int {
 func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 	var pace pacer
 	p.readAhead(edges, 0.25)
-	var rest skimRest
+	var rest, rampRest skimRest
+	rampAt := 0 // as skimAt
 	skimAt := 0 // the next bucket at which to try
 	if !p.skimsLTTB(edges) {
 		skimAt = len(picks)
@@ -108,6 +109,13 @@ func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 		if n > 0 {
 			p.scan(picks[k:k+n], edges[k:k+n+2], anchor)
 		} else {
+			if p.search.start == perfect && k >= rampAt { // many points tie
+				if n = p.walkRamp(picks[k:], edges[k:], anchor); n > 0 {
+					k, rampRest = k+n, skimRest{}
+					continue
+				}
+				rampAt = k + rampRest.after(0)
+			}
 			if k%patientMisses == 0 {
 				pace.look(p, k, edges[k:])
 			}
