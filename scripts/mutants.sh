@@ -406,7 +406,7 @@ choose() {
     sieve-warp) set -- format/slice/mark.go 'int(p.warps[b])+1' '0' ;;
     sieve-slopes) set -- sampling/sample/sieve.go '!page.Serves(a' 'false && !page.Serves(a' ;;
     sieve-short) set -- sampling/sample/edges.go 'apart && long ||' 'apart && (long || true) ||' ;;
-    sieve-guess) set -- sampling/sample/batch.go '> 2.001*g.Run*' '> 0.2*g.Run*' ;;
+    sieve-guess) set -- sampling/sample/batch.go 'g.Serves && g.Leads &&' 'g.Serves &&' ;;
     sieve-timed) set -- sampling/sample/search.go 's.next.i >= 0 && s.next.j >= 0' 'true' ;;
     sieve-leads) set -- sampling/sample/line.go 'Line: l.Line, Doubt: l.doubt}' 'Line: l.Line}' ;;
     sieve-rival) set -- sampling/sample/walk.go 'own[0], p.search.line.beats(own[0], rival)' 'own[0], true' ;;

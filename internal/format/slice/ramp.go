@@ -15,6 +15,14 @@ func (r *Ramp) Time(i int) int64 { return r.t.from(i - r.First).base }
 // Value returns that of the run's point i.
 func (r *Ramp) Value(i int) float64 { return float64(r.v.from(i-r.First).base) / r.mode.power() }
 
+// Points sets t and v to the run's points from i on.
+func (r *Ramp) Points(t []int64, v []float64, i int) {
+	at, number, power := r.Time(i), r.v.from(i-r.First).base, r.mode.power()
+	for k := range t {
+		t[k], v[k], at, number = at, float64(number)/power, at+r.t.step, number+r.v.step
+	}
+}
+
 // Period returns after how many points the decimals have risen by a whole number over a power of two.
 func (r *Ramp) Period() (points int) {
 	points = 1

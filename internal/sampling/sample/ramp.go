@@ -2,6 +2,7 @@ package sample
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -15,15 +16,18 @@ const (
 	longestPeriod = 125
 	// rampBuckets is how many buckets have the heads of their leaves read at a time.
 	rampBuckets = 32
-	// The heads cost more than the pyramid does in a bucket of over longestOnRamp points, or a run of over rampBytes for each.
-	longestOnRamp, rampBytes = 64 * slice.LeafLen, 0.5
+	// Other ways cost less for buckets of fewer or more points than these, and for a run of over rampBytes for each.
+	shortestOnRamp, longestOnRamp, rampBytes = slice.LeafLen, 64 * slice.LeafLen, 0.5
 )
 
 // walkRamp fills picks while their buckets, and those after them, lie on one ramp. It returns how many it did.
 func (p *Part) walkRamp(picks []Point, edges []int, anchor Point) (done int) {
 	edges = edges[:min(len(edges), len(picks)+2, rampBuckets+2)]
 	g := p.groupOf(edges[0])
-	if len(edges) < 3 || !g.hasInOneRun(edges[2]) || edges[1]-edges[0] > longestOnRamp || g.sources[0].run.BytesPerPoint() > rampBytes {
+	if len(edges) < 3 || !g.hasInOneRun(edges[2]) {
+		return 0
+	}
+	if n := edges[1] - edges[0]; n < shortestOnRamp || n > longestOnRamp || g.sources[0].run.BytesPerPoint() > rampBytes {
 		return 0
 	}
 	s := &g.sources[0]
@@ -53,9 +57,9 @@ func repeats(first, last float64) bool {
 }
 
 func appendRamp(dst columns, r *slice.Ramp, i, j int) columns {
-	for ; i < j; i++ {
-		dst.t, dst.v = append(dst.t, r.Time(i)), append(dst.v, r.Value(i))
-	}
+	n := len(dst.t)
+	dst = columns{slices.Grow(dst.t, j-i)[:n+j-i], slices.Grow(dst.v, j-i)[:n+j-i]}
+	r.Points(dst.t[n:], dst.v[n:], i)
 	return dst
 }
 

@@ -95,7 +95,7 @@ func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v [
 	p.sources, p.groups, p.n, p.err, p.lastGroup = p.sources[:0], p.groups[:0], 0, nil, 0
 	p.splits.forget()
 	p.sifting.on, p.sifting.aim, p.sifting.timed, p.sifting.misses = false, Aim{}, p.sifting.timed[:0], Misses{}
-	p.sifting.missing = waits
+	p.sifting.missing, p.decoded.straight.used = waits, false
 	p.search.patience, p.search.setback, p.decoded.start, p.decoded.end = 0, 0, 0, 0
 	if p.skimmer != nil {
 		p.skimmer.source = nil

@@ -49,7 +49,7 @@ func TestRampsInDecimalSteps(t *testing.T) {
 			ts[i], vs[i] = at, float64(count)/unit
 		}
 		part.Reset([]slice.Run{buildRun(t, ts, vs)}, nil, nil, ts[0], ts[n-1])
-		m := 2 + n/(730+r.IntN(900))
+		m := 2 + n/(260+r.IntN(1400))
 		wantT, wantV := reference.Chart(chart.LTTB, ts, vs, math.MinInt64, math.MaxInt64, m)
 		wantPoints(trial{t, r, &part, ts, vs}, fmt.Sprint("seed ", seed), lttb(nil, &part, lttbEdges(n, m)), wantT, wantV)
 	}

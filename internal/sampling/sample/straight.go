@@ -13,7 +13,8 @@ import (
 // If the points are evenly spaced and lie on a line but for rounding, that turns them into small whole
 // numbers, on which floating point is exact.
 type straightener struct {
-	v []float64
+	v    []float64
+	used bool // since the Part's Reset
 }
 
 // run is vector.Walk.Run for as many of the buckets as continue the line of the first two.
@@ -45,6 +46,7 @@ func (s *straightener) run(picks []int32, t []int64, v []float64, edges []int, b
 		AnchorT: -back, AnchorV: anchorV[0], Whole: true,
 	}
 	done := walk.Run(picks)
+	s.used = true
 	for k := range picks[:done] {
 		picks[k] += int32(first)
 	}

@@ -105,17 +105,17 @@ func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 				continue
 			}
 		}
+		if k >= rampAt && (p.search.start == perfect || p.decoded.straight.used) { // many points tie
+			if n := p.walkRamp(picks[k:], edges[k:], anchor); n > 0 {
+				k, rampRest = k+n, skimRest{}
+				continue
+			}
+			rampAt = k + rampRest.after(0)
+		}
 		n := min(smallBuckets(edges[k:])-1, skimAt-k) // the last is only looked ahead to
 		if n > 0 {
 			p.scan(picks[k:k+n], edges[k:k+n+2], anchor)
 		} else {
-			if p.search.start == perfect && k >= rampAt { // many points tie
-				if n = p.walkRamp(picks[k:], edges[k:], anchor); n > 0 {
-					k, rampRest = k+n, skimRest{}
-					continue
-				}
-				rampAt = k + rampRest.after(0)
-			}
 			if k%patientMisses == 0 {
 				pace.look(p, k, edges[k:])
 			}
