@@ -402,8 +402,8 @@ choose() {
     sieve-window) set -- sampling/sift/keep.go 'p.index >= first+k.Points ||' 'p.index >= first+k.Points*3/2 ||' ;;
     sieve-blocks) set -- sampling/sift/keep.go 'above: {least.High, most.High}' 'above: {most.High, least.High}' ;;
     sieve-sharpen) set -- format/slice/mark.go 'm.V.Err+v.Err+' 'v.Err+' ;;
-    sieve-miss) set -- format/slice/running.go 'missOf(r.misses[b])' 'missOf(r.misses[b])/2' ;;
-    sieve-warp) set -- format/slice/mark.go 'int(p.warps[b])+1' '0' ;;
+    sieve-miss) set -- format/slice/running.go 'missOf(r.misses.at(b))' 'missOf(r.misses.at(b))/2' ;;
+    sieve-warp) set -- format/slice/mark.go 'int(p.warps.at(b))+1' '0' ;;
     sieve-slopes) set -- sampling/sample/sieve.go '!page.Serves(a' 'false && !page.Serves(a' ;;
     sieve-short) set -- sampling/sample/edges.go 'apart && long ||' 'apart && (long || true) ||' ;;
     sieve-guess) set -- sampling/sample/batch.go 'g.Serves && g.Leads &&' 'g.Serves &&' ;;
