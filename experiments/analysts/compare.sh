@@ -15,6 +15,7 @@ timed() {
   echo "$1: $(((${EPOCHREALTIME/./} - began) / 1000)) ms"
 }
 sql() { psql -X -v ON_ERROR_STOP=1 -c "$1" any; }
+duck() { duckdb -c "SET threads = $(nproc); $1"; }
 http() { curl -sSf "$SHARDLINE_URL/api/v1/aggregate" -d "$1"; }
 
 week="time >= '2026-12-28' AND time < '2027-01-04'"
@@ -25,13 +26,13 @@ for _ in 1 2 3; do
   timed "export of a week of power" shardline export 'power{_measurement="scada"}' -o power.parquet
   timed "totals, SQL" sql "SELECT date_bin('10 minutes', time, '2001-01-01'), sum(power) FROM scada WHERE $week GROUP BY 1"
   timed "totals, HTTP" http '{"series": ["power{_measurement=\"scada\"}"], "by": [], "every": "10m", "functions": ["sum"]}'
-  timed "totals, DuckDB" duckdb -c "SELECT time_bucket(INTERVAL '10 minutes', time::timestamp), sum(value) FROM 'power.parquet' GROUP BY 1"
+  timed "totals, DuckDB" duck "SELECT epoch_ns(time) // 600000000000, sum(value) FROM 'power.parquet' GROUP BY 1"
   for table in scada fast; do
     timed "hottest of $table, SQL" sql "SELECT turbine, max(gearbox) FROM $table WHERE $week GROUP BY 1 ORDER BY 2 DESC LIMIT 20"
     timed "hottest of $table, HTTP" http '{"series": ["gearbox{_measurement=\"'$table'\"}"], "by": ["turbine"], "functions": ["max"]}'
-    timed "hottest of $table, DuckDB" duckdb -c "SELECT turbine, max(value) FROM '$table.parquet' GROUP BY 1 ORDER BY 2 DESC LIMIT 20"
+    timed "hottest of $table, DuckDB" duck "SELECT turbine, max(value) FROM '$table.parquet' GROUP BY 1 ORDER BY 2 DESC LIMIT 20"
   done
   timed "episodes of the last hour" shardline states '{_measurement="scada"}' --expr 'gearbox > 70' --start 2027-01-03T23:00:00 --end 2027-01-04 --flat
   timed "starting psql" sql "SELECT 1"
-  timed "starting DuckDB" duckdb -c "SELECT 1"
+  timed "starting DuckDB" duck "SELECT 1"
 done | sort -s -t: -k1,1
