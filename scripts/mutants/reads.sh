@@ -7,3 +7,6 @@ mutant reads-not-joined storage/paged/trip.go 'r.file == f && r.kind == kind &&'
 mutant reads-short-together storage/paged/async_linux.go '>= int64(q.size)' '>= 0' ./internal/storage/paged -run FaultsAreErrors
 mutant reads-always-last storage/paged/stay.go 's.lost.Add(int64(len(e.data)))' '' ./internal/storage/paged -run ReadingForLater
 mutant reads-results-unsorted query/worker/order.go 'asked[p.task] = results[i]' 'asked[i], _ = results[i], p' ./internal/gateway -run Chart
+mutant nothing-postponed storage/paged/view.go '!v.postpones(pages)' 'true' ./internal/storage/paged -run AskAheadForMore
+mutant nothing-reserved storage/paged/session.go 'b.reservation.add(r, bytes)' '' ./internal/storage/paged -run AskAheadForMore
+mutant small-summaries-go-first storage/paged/cache.go 'smallLaps = 8' 'smallLaps = 0' ./internal/storage/paged -run SmallSummary

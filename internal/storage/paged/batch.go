@@ -39,6 +39,8 @@ type Batch struct {
 	askedBytes [2]int
 	awaited    parcel // by the steps that were put off since the last wait
 	arrived    parcel // by that wait
+
+	reservation reservation
 }
 
 // parcel is reads that stay in the cache until their steps have been tried again.
@@ -54,6 +56,7 @@ func (b *Batch) Begin(ctx context.Context, task Batcher) { b.task, b.ctx = task,
 // Run tries the steps that next gives, until it has no more or the Batch is full. It then waits for those that were put
 // off, and tries them again until all have ended. It calls pause before each wait.
 func (b *Batch) Run(next func() (step int, ok bool), try func(step int) error, pause func()) (err error) {
+	defer b.reservation.releaseAll()
 	var later []int
 	attempt := func(step int) {
 		err = try(step)
@@ -156,6 +159,7 @@ func (b *Batch) await() error {
 // End drops the reads that have not begun.
 func (b *Batch) End() {
 	b.end()
+	b.reservation.releaseAll()
 	b.arrived.drop(b.pager)
 	b.awaited.drop(b.pager)
 }

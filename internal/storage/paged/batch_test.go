@@ -6,11 +6,13 @@ import (
 	"errors"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -109,3 +111,34 @@ func TestReadingForLaterEndsOnlyWhenSuchBytesAreLost(t *testing.T) {
 		})
 	}
 }
+
+// Together they ask ahead for four times the cache, and each then works through its bytes more slowly than the disk.
+func TestStepsThatAskAheadForMoreThanTheCacheHoldsReadEachByteOnce(t *testing.T) {
+	const tasks, stretch, part = 16, 2 << 20, 40 << 10
+	simulate(t, func(p *sim.Process, disk *sim.Disk, f *File) {
+		f.pager.Fit(smallCache, tuning.Bypass)
+		err := sched.Each(p, tasks, tasks, func(k int) error {
+			b, steps := new(oldBatcher), 0
+			b.batch.Begin(context.Background(), b)
+			defer b.batch.End()
+			v := f.viewFor(b)
+			defer v.session.End()
+			return b.batch.Run(func() (int, bool) { steps++; return 0, steps == 1 }, func(int) error {
+				v.Ahead(k*stretch, (k+1)*stretch, slice.Points)
+				for at := k * stretch; at < (k+1)*stretch; at += part {
+					need(t, v, at, min(at+part, (k+1)*stretch), 0)
+					p.Sleep(time.Duration(1+k) * time.Millisecond)
+				}
+				return nil
+			}, func() {})
+		})
+		if read := disk.Reads.Bytes; err != nil || read != tasks*stretch || f.pager.Size() > smallCache || f.pager.reserved.Load() != 0 {
+			t.Errorf("%d bytes were read by a cache of %d, %d are still reserved, and the error is %v", read, f.pager.Size(), f.pager.reserved.Load(), err)
+		}
+	})
+}
+
+// oldBatcher is parked, and never put off.
+type oldBatcher struct{ batcher }
+
+func (*oldBatcher) Young(int) bool { return false }

@@ -20,6 +20,8 @@ const (
 	leastPiece = 16 << 10
 	// summaryLaps is how many laps of the hand count as one for a summary, while points have a quarter of the cache.
 	summaryLaps = 16
+	// smallLaps is how many more laps a small summary stays unused. A file's directory saves a read for very little room.
+	smallLaps = 8
 )
 
 // extent is some pages of the cache: a part of a file, or a hole.
@@ -33,6 +35,10 @@ type extent struct {
 	from int
 	data []byte
 	kind slice.Kind
+
+	// These are guarded by cache.mu.
+	small     bool  // it is all of a summary of under leastPiece bytes
+	unusedFor uint8 // laps
 
 	loading *read // until the bytes have come; guarded by file.mu
 	block   *block
@@ -127,7 +133,15 @@ func (c *cache) vacate(e *extent, desperate bool) bool {
 	case e.kind == slice.Summary && !desperate && c.laps%summaryLaps != 0 && c.held[slice.Summary].Load() <= c.size.Load()/4*3:
 		return false
 	}
-	return !e.used.Swap(false) && c.evict(e)
+	if e.used.Swap(false) {
+		e.unusedFor = 0
+		return false
+	}
+	if e.small && e.unusedFor < smallLaps && !desperate {
+		e.unusedFor++
+		return false
+	}
+	return c.evict(e)
 }
 
 // evict makes a hole of an extent, unless it is pinned. It looks at the pins only once, since they fall with no lock.

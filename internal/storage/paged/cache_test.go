@@ -207,3 +207,14 @@ func TestManyReadersOfManyFilesGetTheirBytesFromASmallCache(t *testing.T) {
 		t.Errorf("%d files are open", held)
 	}
 }
+
+func TestASmallSummaryOutlastsLargeOnes(t *testing.T) {
+	simulate(t, func(_ *sim.Process, disk *sim.Disk, f *File) {
+		f.pager.Fit(smallCache, tuning.Bypass)
+		visit(t, f, disk, 0, 5000, slice.Summary)
+		visit(t, f, disk, 1<<20, 32<<20, slice.Summary)
+		if small, large := visit(t, f, disk, 0, 5000, slice.Summary), visit(t, f, disk, 1<<20, 2<<20, slice.Summary); small > 0 || large == 0 {
+			t.Errorf("%d bytes of the small one were read again, and %d of a large one", small, large)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 // span is the bytes [from, to) of a file, in whole pages.
@@ -123,6 +124,7 @@ func (f *File) claim(r *read) (pieces []*extent) {
 		e := c.take(s.to - at)
 		e.from, e.kind, e.loading = at, r.kind, r
 		e.pins.Store(1)
+		e.small, e.unusedFor = r.kind == slice.Summary && s.len() < leastPiece, 0
 		e.used.Store(false)
 		e.early.Store(r.early)
 		pieces, entries, at = append(pieces, e), append(entries, indexed{e.span(), e}), at+len(e.data)

@@ -52,6 +52,7 @@ type Pager struct {
 	pageCache    atomic.Int32    // a tuning.PageCache
 	paidAt       atomic.Int64    // when the misses so far would have ended at coldRate
 	parcelled    [2]atomic.Int64 // the bytes of all batches, by medium
+	reserved     atomic.Int64    // the bytes of their reservations
 	reads, bytes prometheus.Counter
 
 	mu         locks.Mutex[Pager]

@@ -91,6 +91,7 @@ func (s *Session) queue(f *File, pages span, kind slice.Kind) *read {
 		b := s.batcher.Batch()
 		b.asked = append(b.asked, r)
 		b.askedBytes[f.medium()] += bytes
+		b.reservation.add(r, bytes)
 	}
 	return r
 }

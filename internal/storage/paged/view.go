@@ -12,11 +12,12 @@ import (
 
 // View is a slice.Source. What it returns is valid until the next call of any view of its session.
 type View struct {
-	session *Session
-	file    *File
-	last    int     // the session's slot that it last used
-	pending []*read // that it has queued
-	missed  []span  // the latest reads that were waited for
+	session   *Session
+	file      *File
+	last      int     // the session's slot that it last used
+	pending   []*read // that it has queued
+	postponed []span  // see reservation
+	missed    []span  // the latest reads that were waited for
 }
 
 // Peek implements slice.Source.
@@ -61,7 +62,9 @@ func (v *View) Ahead(from, to int, kind slice.Kind) {
 		}
 		kind = slice.Points
 	}
-	v.start(pages, kind)
+	if !v.postpones(pages) {
+		v.start(pages, kind)
+	}
 }
 
 // borrow copies some bytes from the page cache for this session alone, and reports whether they were there. Keeping them
@@ -108,7 +111,11 @@ func (v *View) Read(from, to, limit int, kind slice.Kind) ([]byte, error) {
 	}
 	to = min(to, from+inFlight) // far more could push out its own beginning
 	if gap := v.missing(v.file.spanOf(from, to)); gap.len() > 0 {
-		v.start(v.widen(gap, v.file.spanOf(from, max(to, limit)).to), kind)
+		window, ok := v.reach(gap)
+		if !ok {
+			window = v.widen(gap, v.file.spanOf(from, max(to, limit)).to)
+		}
+		v.start(window, kind)
 	}
 	if b = v.Peek(from); len(b) > 0 {
 		return b, nil
