@@ -28,7 +28,12 @@ type textTables struct {
 	highPowers                                 [4]float64
 	evenBelow8, upperHalf                      splat // make the places of the halves of highPowers
 
-	middlePlaces, tailPlaces, int1, int15, int32 splat
+	e2, e3, e4, minus, point splat
+
+	// As a float, four digits show the last that is not zero in their exponent. With these added, the top six bits are
+	// 16 plus its place among a value's last 16 digits, or under 15 if there is none.
+	middlePlaces, tailPlaces        splat
+	int1, int4, int14, int15, int32 splat
 }
 
 var text = func() textTables {
@@ -40,7 +45,8 @@ var text = func() textTables {
 		log10Of2: quads(1262611), logBias: quads(1361501128),
 		one: doubles(1), half: doubles(0.5), ten: doubles(10), tenth: doubles(0.1), e8: doubles(1e8), overE8: doubles(1e-8), shifter: doubles(0x1p52),
 		highPowers: [4]float64{1, 1e8, 1e16}, evenBelow8: quads(6<<32 | 6), upperHalf: quads(1 << 32),
-		middlePlaces: places(0), tailPlaces: places(8), int1: quads(1), int15: quads(15), int32: quads(32),
+		e2: doubles(1e2), e3: doubles(1e3), e4: doubles(1e4), minus: quads('-'), point: quads('.'),
+		middlePlaces: places(0), tailPlaces: places(8), int1: quads(1), int4: quads(4), int14: quads(14), int15: quads(15), int32: quads(32),
 	}
 	for i := range t.lowPowers {
 		t.lowPowers[i] = uint32(math.Float64bits(math.Pow10(i)) >> 32)
@@ -55,13 +61,31 @@ func timesTextAsm(dst []byte, times []int64) (numbers, bytes int) {
 }
 
 func valuesTextAsm(dst []byte, values []float64) (numbers, bytes int) {
-	return valuesText(&dst[0], &values[0], len(values), &text)
+	for stretch := 16; numbers < len(values); stretch *= 2 {
+		short, size := shortValuesText(&dst[bytes], &values[numbers], len(values)-numbers, &text)
+		numbers, bytes = numbers+short, bytes+size
+		if numbers == len(values) {
+			break
+		}
+		wanted := min(stretch, len(values)-numbers)
+		long, size := valuesText(&dst[bytes], &values[numbers], wanted, &text)
+		numbers, bytes = numbers+long, bytes+size
+		if long < wanted {
+			break
+		}
+	}
+	return numbers, bytes
 }
 
 // timesText takes times from base, a multiple of 10^16 that begins with the text head, to before the next one.
 //
 //go:noescape
 func timesText(dst *byte, times *int64, n int, base int64, head uint32, t *textTables) (numbers int)
+
+// shortValuesText takes what most sensors give: up to four digits on each side of the point. It is twice as quick as valuesText.
+//
+//go:noescape
+func shortValuesText(dst *byte, values *float64, n int, t *textTables) (numbers, bytes int)
 
 //go:noescape
 func valuesText(dst *byte, values *float64, n int, t *textTables) (numbers, bytes int)

@@ -96,6 +96,93 @@ done:
 	VZEROUPPER
 	RET
 
+// SHORT_TEXT stores that of one value.
+#define SHORT_TEXT(lane) \
+	MOVQ 8*lane(R10), AX    \
+	MOVQ 32+8*lane(R10), R9 \
+	MOVL 64+8*lane(R10), DX \
+	MOVL 96+8*lane(R10), R11 \
+	MOVQ AX, (DI)           \
+	MOVQ R9, (DI)(DX*1)     \
+	MOVB $0x2c, (DI)(R11*1) \
+	LEAQ 1(DI)(R11*1), DI
+
+// No two decimals of eight digits read as the same float, so one that reads back is the shortest.
+TEXT ·shortValuesText(SB), NOSPLIT, $160-48
+	MOVQ    dst+0(FP), DI
+	MOVQ    values+8(FP), SI
+	MOVQ    n+16(FP), CX
+	MOVQ    t+24(FP), R8
+	LEAQ    31(SP), R10
+	ANDQ    $-32, R10
+	LOAD_DIVISORS
+	VMOVDQU textTables_shifter(R8), Y14
+	VPXOR   Y15, Y15, Y15
+	XORQ    BX, BX
+
+loop:
+	VMOVDQU   (SI)(BX*8), Y5
+	VPAND     textTables_magnitude(R8), Y5, Y0
+	VMULPD    textTables_e4(R8), Y0, Y1
+	VADDPD    Y14, Y1, Y1 // the ten-thousandths, in the low bits
+	VSUBPD    Y14, Y1, Y2
+	VDIVPD    textTables_e4(R8), Y2, Y2
+	VPCMPEQQ  Y0, Y2, Y2
+	VCMPPD    $17, textTables_e4(R8), Y0, Y3
+	VPCMPEQQ  Y15, Y0, Y4
+	VPAND     Y5, Y4, Y4  // negative zero
+	VPAND     Y3, Y2, Y2
+	VPANDN    Y2, Y4, Y2
+	VMOVMSKPD Y2, AX
+	CMPL      AX, $15
+	JNE       done
+
+	EIGHT_DIGITS(Y1)
+	VCMPPD   $17, textTables_ten(R8), Y0, Y2
+	VCMPPD   $17, textTables_e2(R8), Y0, Y3
+	VCMPPD   $17, textTables_e3(R8), Y0, Y4
+	VPADDQ   Y3, Y2, Y2
+	VPADDQ   Y4, Y2, Y2
+	VPSUBQ   Y2, Y15, Y2 // the leading zeros
+	VPCMPGTQ Y5, Y15, Y5 // the sign, as a mask
+	VPOR     textTables_zeros(R8), Y1, Y0
+	VPSLLQ   $3, Y2, Y3
+	VPSRLVQ  Y3, Y0, Y3
+	VPSLLQ   $8, Y3, Y4
+	VPOR     textTables_minus(R8), Y4, Y4
+	VBLENDVPD Y5, Y4, Y3, Y3
+	VMOVDQA  Y3, (R10)
+	VPSRLQ   $32, Y0, Y0
+	VPSLLQ   $8, Y0, Y0
+	VPOR     textTables_point(R8), Y0, Y0
+	VMOVDQA  Y0, 32(R10)
+	VPADDQ   Y5, Y2, Y2
+	VMOVDQU  textTables_int4(R8), Y3
+	VPSUBQ   Y2, Y3, Y2
+	VMOVDQA  Y2, 64(R10) // the place of the point
+
+	VPSRLQ    $32, Y1, Y1
+	VCVTDQ2PS Y1, Y1
+	VPADDD    textTables_middlePlaces(R8), Y1, Y1
+	VPSRLD    $26, Y1, Y1
+	VPSUBUSW  textTables_int14(R8), Y1, Y1 // the decimals and their point, or nothing
+	VPADDD    Y1, Y2, Y2
+	VMOVDQA   Y2, 96(R10)
+	SHORT_TEXT(0)
+	SHORT_TEXT(1)
+	SHORT_TEXT(2)
+	SHORT_TEXT(3)
+	ADDQ      $4, BX
+	CMPQ      BX, CX
+	JLT       loop
+
+done:
+	MOVQ BX, numbers+32(FP)
+	SUBQ dst+0(FP), DI
+	MOVQ DI, bytes+40(FP)
+	VZEROUPPER
+	RET
+
 // Values go in batches, through three short loops, since the processor overlaps the turns of a long one poorly.
 // These are the offsets of what a loop leaves for the next, for each vector. A value's record is its 17 digits, after 15 zeros.
 #define FIRSTS  0 // and then the records
@@ -242,7 +329,6 @@ digits:
 	EIGHT_DIGITS(Y1)
 	EIGHT_DIGITS(Y2)
 
-	// As a float, four digits show the last that is not zero in their exponent.
 	VCVTDQ2PS Y1, Y3
 	VCVTDQ2PS Y2, Y4
 	VPADDD    textTables_middlePlaces(R8), Y3, Y3

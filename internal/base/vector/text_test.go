@@ -49,6 +49,9 @@ func TestValuesTextEqualsStrconv(t *testing.T) {
 		func() float64 { return math.Float64frombits(math.Float64bits(anyBits()) &^ (1<<r.IntN(53) - 1)) }, // these have ties
 		func() float64 { return float64(r.Int64N(1e15)>>r.IntN(50)) / math.Pow10(r.IntN(7)) },
 		func() float64 {
+			return float64(r.Int64N(1.1e4)>>r.IntN(14)*1e4+r.Int64N(1e4)*int64(math.Pow10(r.IntN(5)))%1e4) / 1e4
+		},
+		func() float64 {
 			return math.Nextafter(float64(1+r.Int64N(1e9)>>r.IntN(30))/math.Pow10(r.IntN(7)), float64(r.IntN(2))*1e20)
 		},
 	}
