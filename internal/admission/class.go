@@ -44,6 +44,7 @@ type Class uint8
 // The classes.
 const (
 	Sizes   = 10
+	Long    = 4     // the smallest of the long ones
 	Streams = Sizes // the class of those
 	// On the cores, the large steps of writes have two more: before they are let in, and after.
 	Parses, Applies = Sizes + 1, Sizes + 2

@@ -3,6 +3,7 @@ package admission_test
 import (
 	"context"
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -162,5 +163,44 @@ func TestNoOldFloodPassesABystander(t *testing.T) {
 		if wait := waitAmong(t, class, 5, 0, time.Minute); wait > 3*time.Millisecond {
 			t.Errorf("class %d waited %v", class, wait)
 		}
+	}
+}
+
+// endsOfLongQueries starts some queries of their own clients and sizes, a moment apart. Each has four goroutines.
+func endsOfLongQueries(t *testing.T, steps ...int) []time.Duration {
+	ends := make([]time.Duration, len(steps))
+	simulate(t, func(p *sim.Process) {
+		g := gate.New(p, 2)
+		for i, left := range steps {
+			flow, born := admission.Flow{Client: strconv.Itoa(i), Class: admission.Class(8 - i)}, p.Now()
+			for range 4 {
+				p.Go(func() {
+					for left > 0 {
+						left--
+						_ = g.Acquire(context.Background(), flow, born, 1)
+						p.Sleep(time.Millisecond)
+						g.Release(flow, 1)
+					}
+					ends[i] = p.Now()
+				})
+			}
+			p.Sleep(time.Millisecond)
+		}
+		p.Sleep(time.Minute)
+	})
+	return ends
+}
+
+func TestLongQueriesEndInTheOrderInWhichTheyBegan(t *testing.T) {
+	for i, end := range endsOfLongQueries(t, 200, 200, 200) {
+		if want := time.Duration(i+1) * 100 * time.Millisecond; (end - want).Abs() > 3*time.Millisecond {
+			t.Errorf("query %d ended after %v, want %v", i, end, want)
+		}
+	}
+}
+
+func TestAHugeQueryHoldsUpALongOneOnlyForAMoment(t *testing.T) {
+	if ends := endsOfLongQueries(t, 10_000, 200); ends[1] > 800*time.Millisecond {
+		t.Errorf("they ended after %v", ends)
 	}
 }

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"sync"
+	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
@@ -21,6 +23,7 @@ type steps struct {
 	owners []owner          // of each step
 	tasks  []scatter.Task   // likewise
 	req    wire.WorkRequest // reused
+	class  admission.Class  // in which the round waits at the nodes
 }
 
 var spareSteps = sync.Pool{New: func() any { return new(steps) }}
@@ -84,6 +87,7 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 		if len(tasks) == 0 {
 			return nil
 		}
+		s.class = q.classOfRound(tasks)
 		err := q.runRound(ctx, s, tasks)
 		if isTimeout(err) {
 			unanswered := s.unanswered(tasks)
@@ -98,12 +102,29 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 	}
 }
 
+// classOfRound lets a light round of a long chart wait as a new and shorter query would. Most of its rounds are light, and
+// each would otherwise stand behind the heavy rounds of all older charts. A flood keeps to its own class.
+func (q *query) classOfRound(tasks []scatter.Task) admission.Class {
+	const taskTime, lightShare = 40 * time.Microsecond, 8 // the first is for opening its runs
+	work := time.Duration(len(tasks)) * taskTime
+	for i := range tasks {
+		work += time.Duration(float64(tasks[i].Work) * max(1, q.nodes.Hardness))
+	}
+	if q.cost.Stream || q.far || lightShare*work > q.cost.Cores || q.permit.Crowded() {
+		return q.cost.Class()
+	}
+	return min(q.cost.Class(), max(admission.Cost{Cores: work}.Class(), admission.Long-1))
+}
+
 func (s *steps) request(tasks []int32) (string, []byte) {
 	s.q.mentions++
 	req := &s.req
 	*req = wire.WorkRequest{
 		Ticket: s.q.ticket(), Spec: wire.SpecOf(&s.q.spec),
 		Groups: req.Groups[:0], Files: req.Files[:0], Runs: req.Runs[:0], Tasks: req.Tasks[:0],
+	}
+	if class := uint8(s.class); class < req.Ticket.Class {
+		req.Ticket.Class, req.Ticket.Age = class, 0
 	}
 	for _, i := range tasks {
 		step, p := &s.round.Steps[i], s.owners[i].plan

@@ -20,3 +20,5 @@ mutant few-are-a-flood admission/limiter/debt.go 'p.ahead(now) > bearable' 'true
 mutant crowd-is-spared admission/limiter/debt.go 'crowd = 64' 'crowd = 64000' ./internal/gateway -run FloodFromDisk
 mutant haste-marks-overload admission/limiter/debt.go ' && p.req.Timeout < 2*c.refused' '' ./internal/admission -run ImpatientClient
 mutant leaver-marks-overload admission/limiter/limiter.go ' || !p.expired(now)' '' ./internal/admission -run ImpatientClient
+mutant long-queries-take-turns admission/gate/gate.go 'f.isLong() && !jammed' 'jammed && false' ./internal/admission -run LongQueriesEnd
+mutant never-jammed admission/gate/gate.go 'f.isLong() && !jammed' 'f.isLong() && (jammed || true)' ./internal/admission -run AHugeQuery

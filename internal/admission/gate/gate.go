@@ -18,6 +18,7 @@ import (
 // Gate shares out a resource in short turns. Each class puts forward the address and then the flow that holds least, and
 // then its oldest query. Of those, the one with the earliest deadline goes next, which is later the more its class has
 // lately used. So a flood delays only its own kind, and a query that has begun is finished before newer ones are started.
+// Unless the gate is jammed, all long classes together put forward only their oldest query.
 //
 // A turn cannot be interrupted. So while all turns are long ones, a class that has none may take one beyond the capacity.
 type Gate struct {
@@ -34,6 +35,7 @@ type Gate struct {
 	waiters   int
 	classes   [admission.Classes]share
 	usage     usage
+	jamEnds   time.Duration // see jammed
 	filledAt  time.Duration // when the latest turn within the capacity began
 }
 
@@ -191,6 +193,7 @@ func (g *Gate) grant() {
 		}
 		g.take(f, w.size, now)
 		g.noteWait(now - w.came)
+		g.noteJam(f, w, now)
 		close(w.granted)
 	}
 	if g.free > 0 {
@@ -203,8 +206,13 @@ func (g *Gate) noteWait(wait time.Duration) { g.wait.Add((int64(wait) - g.wait.L
 // next returns the flow whose turn it is. Some must be waiting.
 func (g *Gate) next(now time.Duration) (next *flow) {
 	var firsts [admission.Classes]*flow
+	jammed := g.jammed(now)
 	for _, f := range g.waiting {
-		if first := &firsts[f.class()]; *first == nil || compareInClass(f, *first) < 0 {
+		if f.isLong() && !jammed {
+			if first := &firsts[admission.Long]; *first == nil || f.born() < (*first).born() {
+				*first = f
+			}
+		} else if first := &firsts[f.class()]; *first == nil || compareInClass(f, *first) < 0 {
 			*first = f
 		}
 	}
