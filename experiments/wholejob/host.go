@@ -10,13 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/shardline/shardline/internal/tools/bench"
 )
@@ -51,11 +49,13 @@ func (c *hostCommand) Run(ctx context.Context) error {
 		return c.script(time.Now().Add(min(time.Since(began), 15*time.Second) + 5*time.Second).Truncate(4 * time.Second))
 	})
 	var report reportCommand
+	for _, m := range machines {
+		report.Files = append(report.Files, m.recordFile(runStage))
+	}
 	for _, m := range machines[:c.Nodes] {
 		all.Go(func() error { return m.serve(ctx, script) })
 	}
 	for _, m := range machines[c.Nodes:] {
-		report.Files = append(report.Files, m.resultFile())
 		all.Go(func() error {
 			cmd := m.command(ctx, self, "run", "--binary", m.Binary, "--dir", m.Dir, "--out", m.Out, "--machines", strings.Join(m.Machines, ","))
 			for flag, value := range map[string]any{
@@ -76,15 +76,9 @@ func (c *hostCommand) Run(ctx context.Context) error {
 
 // divide deals out the cores that this program may use: first to the nodes, and what is left to the generators.
 func (c *hostCommand) divide() (machines []*Machine, err error) {
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+	cores, err := allowedCores()
+	if err != nil {
 		return nil, err
-	}
-	var cores []string
-	for core := 0; len(cores) < allowed.Count(); core++ {
-		if allowed.IsSet(core) {
-			cores = append(cores, strconv.Itoa(core))
-		}
 	}
 	size := "small"
 	if len(cores) >= 32 {
@@ -100,7 +94,7 @@ func (c *hostCommand) divide() (machines []*Machine, err error) {
 	c.Secret = cmp.Or(c.Secret, rand.Text()+rand.Text())
 	generators := max(2, left/2)
 	for index, n := range append(slices.Repeat([]int{c.Cores}, c.Nodes), slices.Repeat([]int{left / generators}, generators)...) {
-		m := &Machine{Job: c.Job, Setup: c.Setup, Machines: slices.Repeat([]string{"127.0.0.1"}, c.Nodes+generators), Index: index, cores: strings.Join(cores[:n], ",")}
+		m := &Machine{Job: c.Job, Setup: c.Setup, Machines: slices.Repeat([]string{"127.0.0.1"}, c.Nodes+generators), Index: index, cores: cores[:n]}
 		if err := m.prepare(); err != nil {
 			return nil, err
 		}
@@ -111,17 +105,21 @@ func (c *hostCommand) divide() (machines []*Machine, err error) {
 
 // load does nothing if an earlier run has done it.
 func (c *hostCommand) load(ctx context.Context, machines []*Machine) error {
-	mark := filepath.Join(c.Dir, "loaded", "what")
+	mark := filepath.Join(c.Dir, loadStage, "what")
 	what := fmt.Sprintf("%d nodes from port %d with %d turbines over %s", c.Nodes, c.Port, c.Turbines, c.History)
 	if found, err := os.ReadFile(mark); err == nil && string(found) != what {
 		return fmt.Errorf("%s has %s, not %s", c.Dir, found, what)
 	} else if err == nil {
 		return nil
 	}
+	cores, err := allowedCores()
+	if err != nil {
+		return err
+	}
 	all, ctx := errgroup.WithContext(ctx)
 	for _, m := range machines[:c.Nodes] {
 		unpinned := *m
-		unpinned.cores = ""
+		unpinned.cores = cores
 		all.Go(func() error { return unpinned.takeHistory(ctx) })
 	}
 	all.Go(func() error { return machines[c.Nodes].loadHistory(ctx, bench.Part{Of: 1}) })

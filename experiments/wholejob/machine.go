@@ -4,16 +4,18 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/admin"
@@ -24,13 +26,14 @@ import (
 type Setup struct {
 	Binary   string   `required:"" type:"existingfile" help:"The shardline program that the nodes run."`
 	Dir      string   `required:"" type:"path" help:"Keeps the loaded cluster for later runs."`
-	Out      string   `type:"path" help:"Gets the nodes' logs and the generators' figures (default: out, in --dir)."`
+	Out      string   `type:"path" help:"Gets the nodes' logs and the machines' records (default: out, in --dir)."`
 	Port     int      `default:"8400" help:"The first of two ports for each node."`
 	NodeFlag []string `sep:"none" placeholder:"FLAG" help:"One more flag for each node."`
+	Profile  bool     `help:"Save each node's CPU profiles, of each period's burst and of its calm."`
 	Secret   string   `env:"SHARDLINE_SECRET" help:"The cluster's secret, from which its token is made too. Separate machines need it."`
 }
 
-// Machine is one of those that take part. The first run the nodes. A quarter of the others open dashboards, and the rest
+// Machine is one of those that take part. The first run the nodes. A third of the others open dashboards, and the rest
 // post, so that a tick of posts never delays a dashboard in its generator.
 type Machine struct {
 	Job      `embed:""`
@@ -38,11 +41,26 @@ type Machine struct {
 	Machines []string `required:"" help:"The names of all machines: the nodes', and then at least two for generators."`
 	Index    int      `required:"" help:"This machine's place among them, from 0."`
 
-	cores string // of a machine that is only some cores of this one, as taskset lists them
+	cores []int // that its node or generator runs on
 }
 
-func (m *Machine) prepare() error {
-	if err := m.complete("full"); err != nil {
+// The stages, which name the nodes' directories and the machines' records.
+const loadStage, runStage = "loaded", "run"
+
+// allowedCores returns those that this program may use.
+func allowedCores() (cores []int, err error) {
+	var allowed unix.CPUSet
+	err = unix.SchedGetaffinity(0, &allowed)
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, err
+}
+
+func (m *Machine) prepare() (err error) {
+	if err := m.complete("lean"); err != nil {
 		return err
 	}
 	if m.Secret == "" || len(m.Machines) < m.Nodes+2 || m.Index < 0 || m.Index >= len(m.Machines) {
@@ -51,7 +69,12 @@ func (m *Machine) prepare() error {
 	if m.Out == "" {
 		m.Out = filepath.Join(m.Dir, "out")
 	}
-	return os.MkdirAll(m.Out, 0o750)
+	if m.cores == nil {
+		if m.cores, err = allowedCores(); m.Index < m.Nodes {
+			m.cores = m.cores[max(0, len(m.cores)-m.Cores):]
+		}
+	}
+	return errors.Join(err, os.MkdirAll(m.Out, 0o750))
 }
 
 func (m *Machine) connect() (*bench.Target, error) {
@@ -94,14 +117,13 @@ func (c *loadCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Index >= c.Nodes {
-		return c.loadHistory(ctx, bench.Part{Index: c.Index - c.Nodes, Of: min(len(c.Machines)-c.Nodes, c.Turbines)})
+		return c.loadHistory(ctx, bench.Part{Index: c.Index - c.Nodes, Of: len(c.Machines) - c.Nodes})
 	}
 	return c.takeHistory(ctx)
 }
 
 func (m *Machine) loadHistory(ctx context.Context, part bench.Part) error {
-	o, err := m.viewing(part)
-	if err = errors.Join(err, m.awaitReady(ctx)); err != nil || part.Index >= part.Of {
+	if err := m.awaitReady(ctx); err != nil {
 		return err
 	}
 	target, err := m.connect()
@@ -109,11 +131,18 @@ func (m *Machine) loadHistory(ctx context.Context, part bench.Part) error {
 		return err
 	}
 	defer target.Close()
-	o.LoadOnly, o.Workers = true, max(2, m.Nodes*m.Cores*3/2/part.Of)
-	if _, err := bench.Run(ctx, target, o); err != nil {
-		return err
+	for _, a := range slices.Backward(m.archives()) {
+		share := bench.Part{Index: part.Index, Of: min(part.Of, a.devices)}
+		o, err := m.viewing(a, share)
+		if err == nil && share.Index < share.Of {
+			o.LoadOnly, o.Workers = true, max(2, m.Nodes*m.Cores*3/2/share.Of)
+			_, err = bench.Run(ctx, target, o)
+		}
+		if err != nil {
+			return err
+		}
+		log.Printf("the history of %s is loaded", a.fleet)
 	}
-	log.Println("the history is loaded")
 	_, err = target.Write(ctx, fmt.Appendf(nil, "wholejob,part=%d loaded=%d 1", part.Index, part.Of), client.WriteOptions{})
 	return err
 }
@@ -125,11 +154,11 @@ func (m *Machine) takeHistory(ctx context.Context) error {
 		return err
 	}
 	defer target.Close()
-	return m.withNode(ctx, m.nodeDir("loaded"), func(ctx context.Context, _ *os.Process) error {
-		own := m.operator(m.Index)
+	return m.withNode(ctx, loadStage, func(ctx context.Context, n *node) error {
+		own, began, samples := m.operator(m.Index), time.Now(), m.observe(ctx, n.processID)
 		err := until(ctx, func() error {
 			if m.Index == 0 && own.Check(ctx, "/health") != nil {
-				return errors.Join(errors.New("no cluster yet"), own.Create(ctx, admin.Creation{Nodes: m.Nodes, PlaceBy: m.full().placeBy}))
+				return errors.Join(errors.New("no cluster yet"), own.Create(ctx, admin.Creation{Nodes: m.Nodes, PlaceBy: m.target().placeBy}))
 			}
 			if err := m.backgroundWork(ctx); err != nil { // first, as a node that serves queries is slow over that
 				return err
@@ -140,7 +169,7 @@ func (m *Machine) takeHistory(ctx context.Context) error {
 			return marked(ctx, target, "finished")
 		})
 		time.Sleep(3 * time.Second) // for the others to see the mark
-		return err
+		return errors.Join(err, m.save(loadStage, record{Start: began, Samples: samples()}))
 	})
 }
 
@@ -194,65 +223,78 @@ func (c *runCommand) Run(ctx context.Context) error {
 	return c.serve(ctx, func() *bench.Script { return script })
 }
 
-// serve runs a copy of this machine's loaded node, and pauses it when the script says so.
+// serve runs a copy of this machine's loaded node through the script.
 func (m *Machine) serve(ctx context.Context, awaitScript func() *bench.Script) error {
-	dir := m.nodeDir("run")
-	if err := errors.Join(os.RemoveAll(dir), copyNode(m.nodeDir("loaded"), dir)); err != nil {
+	dir := m.nodeDir(runStage)
+	if err := errors.Join(os.RemoveAll(dir), copyNode(m.nodeDir(loadStage), dir)); err != nil {
 		return err
 	}
-	err := m.withNode(ctx, dir, func(ctx context.Context, node *os.Process) (failed error) {
+	err := m.withNode(ctx, runStage, func(ctx context.Context, n *node) error {
+		const lastAnswers = 10 * time.Second
 		script := awaitScript()
-		err := script.Follow(ctx, func(i int) {
-			if slices.Contains(script.Periods[i].Paused, m.Index) {
-				from, to := script.Pause(i)
-				time.Sleep(time.Until(from))
-				failed = errors.Join(failed, node.Signal(syscall.SIGSTOP))
-				if script.Periods[i].PauseFor == forGood {
-					return
-				}
-				time.Sleep(time.Until(to))
-				failed = errors.Join(failed, node.Signal(syscall.SIGCONT))
-			}
-		})
-		time.Sleep(5 * time.Second) // for the last dashboards
-		return errors.Join(err, failed, node.Kill())
+		during, stop := context.WithDeadline(ctx, script.Begins(len(script.Periods)).Add(lastAnswers))
+		defer stop()
+		var beside sync.WaitGroup
+		beside.Go(func() { n.keepCold(during) })
+		if m.Profile {
+			beside.Go(func() { n.profile(during, script) })
+		}
+		samples := m.observe(during, n.processID)
+		err := n.suffer(during, script)
+		beside.Wait()
+		n.stop(syscall.SIGKILL)
+		charts, unread := readCharts(n.log.Name())
+		return errors.Join(err, context.Cause(ctx), unread, m.save(runStage, record{Start: script.Start, Samples: samples(), Charts: charts}))
 	})
 	return errors.Join(err, os.RemoveAll(dir))
 }
 
-func (m *Machine) generate(ctx context.Context, script *bench.Script) error {
+// loads returns what this machine's generator plays side by side.
+func (m *Machine) loads() (loads []bench.Options, err error) {
 	index, generators := m.Index-m.Nodes, len(m.Machines)-m.Nodes
-	viewers := min(max(1, generators/4), m.Turbines)
-	o, err := m.viewing(bench.Part{Index: index, Of: viewers})
-	if index >= viewers {
-		o, err = m.posting(bench.Part{Index: index - viewers, Of: generators - viewers})
+	viewers := min(max(1, generators/3), m.Turbines)
+	if index < viewers {
+		for _, a := range m.archives() {
+			o, err := m.viewing(a, bench.Part{Index: index, Of: viewers})
+			if err != nil {
+				return nil, err
+			}
+			loads = append(loads, o)
+		}
+		return loads, nil
 	}
+	o, err := m.posting(bench.Part{Index: index - viewers, Of: generators - viewers})
 	var files syscall.Rlimit
 	if err == nil && syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur < uint64(o.Fleet.Devices()/o.Part.Of*5/4) {
-		return fmt.Errorf("a generator may open only %d files, and has a connection for each turbine: use more generators", files.Cur)
+		return nil, fmt.Errorf("a generator may open only %d files, and has a connection for each turbine: use more generators", files.Cur)
 	}
+	return []bench.Options{o}, err
+}
+
+func (m *Machine) generate(ctx context.Context, script *bench.Script) error {
+	loads, err := m.loads()
 	starting, cancel := context.WithDeadline(ctx, script.Start)
 	defer cancel()
 	if err = errors.Join(err, m.awaitReady(starting)); err != nil {
 		return err
 	}
-	target, err := m.connect()
-	if err != nil {
+	samples := m.observe(ctx, os.Getpid)
+	tallies := make([]*bench.Tally, len(loads))
+	all, ctx := errgroup.WithContext(ctx)
+	for i, o := range loads {
+		all.Go(func() error {
+			target, err := m.connect()
+			if err != nil {
+				return err
+			}
+			defer target.Close()
+			o.Workers = 16
+			tallies[i], err = script.Play(ctx, target, o)
+			return err
+		})
+	}
+	if err := all.Wait(); err != nil {
 		return err
 	}
-	defer target.Close()
-	o.Workers = 16
-	tally, err := script.Play(ctx, target, o)
-	if err != nil {
-		return err
-	}
-	text, err := json.Marshal(result{Job: m.Job, Start: script.Start, Generators: generators, Cores: runtime.GOMAXPROCS(0), Tally: tally})
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(m.resultFile(), text, 0o600)
-}
-
-func (m *Machine) resultFile() string {
-	return filepath.Join(m.Out, fmt.Sprintf("generator-%d.json", m.Index-m.Nodes))
+	return m.save(runStage, record{Start: script.Start, Samples: samples(), Tallies: tallies})
 }

@@ -87,7 +87,7 @@ func (r *run) injectFault(ctx context.Context, action string, node int) error {
 		if err := begin(); err != nil {
 			return err
 		}
-		r.bursts.Go(func() { r.burst(ctx) })
+		r.bursts.Go(func() { r.burst(ctx, r.Burst) })
 		if action == pause {
 			sleepUntil(ctx, w.end)
 		}

@@ -234,7 +234,7 @@ func (r *run) underLoad(ctx context.Context, rate float64, began time.Time, do f
 
 func (r *run) healthyPhase(ctx context.Context, name string) error {
 	return r.phase(ctx, phase{name: name}, r.Duration, func(*phase) error {
-		r.bursts.Go(func() { r.burst(ctx) })
+		r.bursts.Go(func() { r.burst(ctx, r.Burst) })
 		return nil
 	})
 }

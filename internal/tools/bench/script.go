@@ -22,13 +22,18 @@ type Period struct {
 	Name      string
 	Length    time.Duration
 	PostEvery time.Duration
-	// Dashboards are opened unless the period is quiet, with a burst at its start.
-	Quiet, Grid bool
+	// Load multiplies the rate of dashboards, and the burst of them with which the period begins.
+	Load float64
+	Grid bool
+	// Outage is how long a few devices were cut off. They send those points during the period.
+	Outage time.Duration
 	// Seal has every group seal as the period begins.
 	Seal bool
-	// Paused nodes stand still from PauseAfter into the period, for PauseFor.
-	Paused               []int
-	PauseAfter, PauseFor time.Duration
+	// Down are nodes that stand still from DownAfter into the period, for DownFor, which may reach into later ones.
+	Down               []int
+	DownAfter, DownFor time.Duration
+	// Killed has them killed and started again instead.
+	Killed bool
 }
 
 // Begins returns the start of a period, or with the number of periods the end of the last.
@@ -40,10 +45,10 @@ func (s *Script) Begins(period int) time.Time {
 	return at
 }
 
-// Pause returns when a period's paused nodes stand still.
-func (s *Script) Pause(period int) (from, to time.Time) {
-	from = s.Begins(period).Add(s.Periods[period].PauseAfter)
-	return from, from.Add(s.Periods[period].PauseFor)
+// Downtime returns when a period's nodes are down.
+func (s *Script) Downtime(period int) (from, to time.Time) {
+	from = s.Begins(period).Add(s.Periods[period].DownAfter)
+	return from, from.Add(s.Periods[period].DownFor)
 }
 
 // Follow calls do at the start of each period, and returns at the end of the last.
@@ -67,11 +72,11 @@ func (s *Script) periodAt(t time.Time) (i int) {
 
 // stoodStill reports whether a node was paused at some moment between two times.
 func (s *Script) stoodStill(node int, began, ended time.Time) bool {
-	for i, last := s.periodAt(began), s.periodAt(ended); i <= last; i++ {
-		if !slices.Contains(s.Periods[i].Paused, node) {
+	for i := range s.Periods {
+		if s.Periods[i].Killed || !slices.Contains(s.Periods[i].Down, node) {
 			continue
 		}
-		if from, to := s.Pause(i); began.Before(to) && ended.After(from) {
+		if from, to := s.Downtime(i); began.Before(to) && ended.After(from) {
 			return true
 		}
 	}
@@ -93,39 +98,42 @@ func (s *Script) Play(ctx context.Context, t *Target, o Options) (*Tally, error)
 		Fleet: o.Fleet, Part: o.Part, Start: classic.loadedUntil, Traffic: o.Traffic, Every: o.WriteEvery, BatchPoints: o.BatchPoints,
 		script: s, record: func(w written) { tally.addWrite(o.Traffic, w) },
 	})
-	o.Grid, o.Method = true, chart.LTTBTime
+	o.Grid, o.Method, o.JSON = true, chart.LTTBTime, false // as the page asks
 	grid := &run{
 		Options: o, target: t, checker: checker{fleet: o.Fleet, points: o.Points, perPhase: o.Checks},
 		feed: classic.feed, origin: classic.origin, loadedUntil: classic.loadedUntil,
 	}
 
-	var viewers sync.WaitGroup
-	var counters []usage
+	var running sync.WaitGroup
 	sealing := make([]error, len(s.Periods))
+	replayedFrom := s.Start
 	err := s.Follow(ctx, func(i int) {
-		if r := map[bool]*run{false: classic, true: grid}[s.Periods[i].Grid]; !s.Periods[i].Quiet {
-			r.checker.newPhase()
-			viewers.Go(func() { r.burst(ctx) })
-			viewers.Go(func() {
-				arrivals, stop := context.WithDeadline(ctx, s.Begins(i+1))
-				defer stop()
-				r.arrive(arrivals, ctx, r.Rate)
-			})
+		p, r := s.Periods[i], classic
+		if p.Grid {
+			r = grid
 		}
-		if s.Periods[i].Seal && o.Part.Index == 0 && o.Traffic == Collectors {
-			viewers.Go(func() { sealing[i] = t.Seal(ctx) })
+		r.checker.newPhase()
+		running.Go(func() { r.burst(ctx, int(float64(r.Burst)*p.Load)) })
+		running.Go(func() {
+			arrivals, stop := context.WithDeadline(ctx, s.Begins(i+1))
+			defer stop()
+			r.arrive(arrivals, ctx, r.Rate*p.Load)
+		})
+		if p.Seal && o.Part.Index == 0 && o.Traffic == Posts {
+			running.Go(func() { sealing[i] = t.Seal(ctx) })
 		}
-		counters = append(counters, t.usage(ctx))
+		if p.Outage > 0 && o.Traffic == Posts {
+			replayedFrom = replayedFrom.Add(-p.Outage)
+			from := replayedFrom
+			running.Go(func() { classic.replay(ctx, tally, from, from.Add(p.Outage), s.Begins(i+1)) })
+		}
+		tally.Refusals = append(tally.Refusals, t.wire.refusals.Load())
 	})
-	classic.feed.stop()
-	counters = append(counters, t.usage(ctx))
 	classic.feed.Stop()
-	viewers.Wait()
+	running.Wait()
+	tally.Refusals = append(tally.Refusals, t.wire.refusals.Load())
 	if err := errors.Join(err, errors.Join(sealing...)); err != nil {
 		return nil, err
-	}
-	for i := range s.Periods {
-		tally.Usage = append(tally.Usage, counters[i+1].since(counters[i]))
 	}
 	for _, r := range []*run{classic, grid} {
 		for _, d := range r.log.dashboards {

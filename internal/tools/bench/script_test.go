@@ -15,7 +15,7 @@ import (
 func TestOnlyTriesThatOverlapTheirNodesPauseAreHeld(t *testing.T) {
 	s := Script{Start: time.Unix(100, 0), Periods: []Period{
 		{Length: 10 * time.Second},
-		{Length: 10 * time.Second, Paused: []int{2}, PauseAfter: time.Second, PauseFor: 5 * time.Second},
+		{Length: 10 * time.Second, Down: []int{2}, DownAfter: time.Second, DownFor: 5 * time.Second},
 		{Length: 10 * time.Second},
 	}}
 	for _, c := range []struct {

@@ -8,16 +8,20 @@ import (
 	"time"
 )
 
-// HeldPosts is the kind of the posts that went to a paused node, or waited on their device behind one that did.
-const HeldPosts = "held posts"
+// Kinds of writes in a Tally, beside those of Traffic.
+const (
+	HeldPosts = "held posts" // went to a paused node, or waited on their device behind one that did
+	Replays   = "replays"    // of an outage
+)
 
 // Tally is what a generator saw of a Script. Unlike percentiles, the figures of several generators add up.
 type Tally struct {
 	// Seconds has the requests that were due in each second. Their kinds are the classes of dashboards, the kinds of
-	// Traffic and HeldPosts.
+	// writes.
 	Seconds []map[string]*Histogram
-	Usage   []Usage // in each period
-	Checks  Checks
+	// Refusals counts the 5xx answers up to the start of each period, and up to the end.
+	Refusals []int64
+	Checks   Checks
 
 	mu    sync.Mutex
 	start time.Time

@@ -48,12 +48,12 @@ func (r *run) arrive(ctx, outer context.Context, perSecond float64) {
 	open.Wait()
 }
 
-// burst opens the burst's dashboards from now on, and returns when all are answered.
-func (r *run) burst(ctx context.Context) {
+// burst opens a burst of dashboards from now on, and returns when all are answered.
+func (r *run) burst(ctx context.Context, size int) {
 	var open sync.WaitGroup
 	w, began := newWorkload(r.Fleet, r.Classes, r.Uniform), time.Now()
 	site := newWorkload(r.Fleet.FirstSite(), r.Classes, r.Uniform)
-	for range r.Burst {
+	for range size {
 		from := w
 		if w.Float64() < r.BurstAtSite {
 			from = site
