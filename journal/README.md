@@ -223,6 +223,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [history-check](history-check.md) | A purpose-built checker, held to Porcupine |
 | [checking-overload-and-disks](checking-overload-and-disks.md) | Real file systems that fail, and floods on a cluster of their own |
 | [separate-machines](separate-machines.md) | Skewed clocks, cold gateways and full links, which one machine had hidden |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits, and what gives first |
 | [scale-out-0.4.0](scale-out-0.4.0.md) | From 6 to 174 machines on data that gateways cannot keep, and the network's share of the loss |
 | [large-fleet](large-fleet.md) | What 23 trillion points would take, and what would break first |
 | [synthetic-fleet](synthetic-fleet.md) | A fleet that is a function of time |

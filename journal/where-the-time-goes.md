@@ -2,3 +2,93 @@
 Status: current.
 
 **The question.** One host cannot hold the lean target's 32 cores of nodes beside its generators, nor a fifth of the large target. At full size, on separate disks and links, what do dashboards wait for, how far is that from the hardware's limit, and what gives first?
+
+## How it was measured
+
+`wholejob` ran on virtual machines, whose traffic goes through tunnels that use their cores. [benchmarks.md](../docs/internals/benchmarks.md#the-whole-job) describes the load.
+Waits are the clients', failed requests included. Cores come from `/proc`, each second. The parts of a wait come from the gateways' logs, and the shares of CPU from profiles of all nodes.
+
+## The lean target, at `e0dee513`
+
+Eight nodes were each held to 4 of 6 cores, which had AVX2 but no AVX-512. 40,000 devices posted 3 million points a second. 70 dashboards a second, and 700 more in the first 5 s of each period, asked for JSON of the `mix`: 960 series over 90 days, in 50 GB of files with 2 GiB of cache.
+A round trip took 2 ms, one connection carried 165 MB/s, and a disk read 2.9 GB/s. This is one run. All 20,368 dashboards were answered, no write failed, and 1,801 checked series were exact.
+
+| | Took | Limit | How the limit is counted |
+|---|---|---|---|
+| 200 series of 90 days, healthy: p50; p99 | 200; **690** ms | 64 ms | Four round trips, 8. Reading 175 MB on eight disks, 8, which hides the computing. Sending 7.9 MB, 48 |
+| Any dashboard, healthy: p50; p99 | 46; 380 ms | 21 ms | Of 60 series: three round trips, 6; computing, 1; sending 2.4 MB, 14 |
+| A post, healthy: p50; p99 | **110; 210** ms | 11 ms | Five round trips (device, leader, follower, and two for the cut), and a sync |
+| Cores in a healthy burst | 18.7 | About 5 | 210 dashboards a second of 20 ms: 9 as for an hour's chart, and 1 for each MB. Posts at 308 ns a point |
+| Loading 7.3 billion points | **649** s | 123 s | The 3,934 CPU-seconds that it used, on all 32 cores |
+
+The 175 MB, the 20 ms and the 308 ns are estimates from prototypes, on other processors.
+
+| p50/p99, ms | 1 h | 1 d | 7 d | 30 d | 90 d | 90 d by 200 | Target | Posts | Target |
+|---|---|---|---|---|---|---|---|---|---|
+| Healthy | 41/150 | 45/180 | 60/360 | 78/**520** | 92/**540** | 200/**690** | 400 | 110/**210** | 100 |
+| A node paused | 43/150 | 48/210 | 61/390 | 88/**1,300** | 94/530 | 390/**1,100** | 700 | 110/210 | 500 |
+| It wakes | 52/200 | 55/260 | 77/**840** | 90/**730** | 120/**1,200** | 300/**1,300** | 700 | 120/210 | 500 |
+| An outage is replayed | 86/**610** | 96/**950** | 180/**3,100** | 350/**3,400** | 330/**2,800** | 1,300/**3,400** | 400 | 170/**380** | 100 |
+| A node killed | 57/530 | 61/**1,100** | 80/**2,100** | 170/**2,600** | 94/**3,400** | 320/**3,400** | 700 | 140/460 | 500 |
+| Its replicas are rebuilt | 61/680 | 67/**1,200** | 93/**2,400** | 150/**2,700** | 130/**2,700** | 380/**3,200** | 700 | 130/330 | 500 |
+| It starts again | 65/420 | 69/480 | 91/**1,100** | 120/**1,500** | 160/**1,700** | 310/**1,800** | 700 | 140/350 | 500 |
+
+A post that went to the paused node waited for its device's timeout of 5 s, and is not in that column. The last three periods also bore the seals and levels that the replay left.
+
+| Phase: seconds until nodes had finished | Half | 90% | The last | Why the last were last |
+|---|---|---|---|---|
+| Loading: taking the points | 72 | 86 | 86 | More work: two nodes took over half of the requests |
+| Loading: merging, with tiers | 167 | 361 | 361 | More work: the last did 179 merges, and the median node 65 |
+| Loading: levels | 623 | 649 | 649 | Waiting for others. A node builds one file at a time, and at 480 s only two had any left |
+| A burst of 5 s, healthy | 5.14 | 5.46 | 5.46 | No node stands out |
+| The same, beside the replay | 7.76 | 7.97 | 7.97 | All were full |
+| The same, with a node killed | 6.96 | 7.48 | 7.48 | All were nearly full. Two thirds of the slowest boards waited longest for one node |
+| Rebuilding a dead node's five groups | 1.5 | 1.5 | 1.5 | Their heads had just been sealed. Slices wait 15 minutes |
+
+| Of 32 cores | Computing | Kernel | Tunnels and the rest | Withheld by hosts | Waiting for disk | Idle | Read, MB/s | To peers, MB/s |
+|---|---|---|---|---|---|---|---|---|
+| Loading | 4.9 | 1.6 | 0.9 | 0.4 | 0 | 24.4 | 45 | 149 |
+| Healthy, calm | 6.6 | 2.1 | 2.0 | 0.6 | 0.1 | 20.6 | 839 | 55 |
+| Healthy, burst | 14.8 | 3.9 | 2.4 | 0.4 | 0.1 | 10.0 | 2,097 | 133 |
+| Replay, burst | 18.2 | 5.2 | 2.5 | 1.3 | 0.3 | 4.3 | 2,682 | 167 |
+| Replay, after it | 17.3 | 5.9 | 2.5 | 1.0 | 0.4 | 4.8 | 1,354 | 242 |
+| Killed, burst | 18.3 | 5.3 | 2.6 | 0.4 | 0.1 | 5.3, of which 3.0 are the dead node's | 2,183 | 152 |
+
+| A dashboard's mean ms | In all | Admission | Cut | Gateway | Retries | Transit | Queue for cores | Computing | Withheld | Disk | Encoding, sending | Series | Rounds |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Healthy, up to 90% | 36 | 0 | 7.5 | 2.0 | 0 | 12 | 1.5 | 3.3 | 0.7 | 1.5 | 6.5 | 59 | 3.0 |
+| Healthy, slowest 1% | 449 | 0 | 12 | 9 | 0 | 28 | **299** | 17 | 6 | 28 | 50 | 177 | 5.1 |
+| Replay, slowest 1% | 2,977 | 22 | 22 | 12 | 403 | 43 | **2,340** | 24 | 9 | 44 | 56 | 187 | 5.3 |
+| Killed, up to 90% | 64 | 0 | 16 | 2.2 | 0.9 | 13 | 12 | 3.7 | 1.5 | 4.9 | 10 | 60 | 2.2 |
+| Killed, slowest 1% | 2,548 | 0 | 23 | 16 | 235 | 33 | **2,083** | 24 | 10 | 57 | 66 | 192 | 4.6 |
+
+The look-up of series is one of the rounds. A typical dashboard mostly waits for messages. **The slowest wait for cores**, in each of five rounds.
+
+| Share of the nodes' CPU, % | Healthy, burst | Healthy, calm | Replay | Killed, burst |
+|---|---|---|---|---|
+| Sampling leaves | 21 | 17 | 7 | 15 |
+| Sampling sieves | 19 | 16 | 6 | 9 |
+| Plans, stitching and messages of charts | 16 | 13 | 6 | 10 |
+| Reading files | 13 | 11 | 6 | 11 |
+| JSON, and sending it | 7 | 5 | 2 | 5 |
+| Posts | 9 | 18 | 17 | 13 |
+| Transport, scheduler and collector | 13 | 16 | 17 | 14 |
+| Seals, merges and levels | 0 | 1 | 24 | 14 |
+| Checking late points against slices | 0 | 0 | 14 | 9 |
+
+### What gives first
+
+A second run on those machines raised the load.
+
+| | Worst class's p99, ms | Refused | Posts: p50/p99 | Nodes' cores, in the burst |
+|---|---|---|---|---|
+| Healthy | 790 | 0 | 99/240 | 17.9 |
+| All groups seal as the burst begins | 2,700 | 0 | 120/300 | 25.8 |
+| 1.5 times the dashboards | 2,300 | 0 | 130/300 | 24.0 |
+| Twice | 6,800 | **53** of 5,973 | 160/410 | 23.9 |
+| Three times | 5,900 | **206** of 9,086 | 130/290 | 24.6 |
+| On the grid, in compact answers; four times that | 410; 680 | 0 | 76/210; 130/400 | 8.4; 20.9 |
+| No dashboards | | | 35/150 | 9.2 on the short tick, where posts take 1.8 beside dashboards |
+
+The cores give first, at about 300 dashboards a second. The burst's 210 are 70% of that, so any four cores that go to a seal, to levels or with a node turn 0.7 s into over 2.
+The cure is less work for each dashboard, and background work that really stops. Disks, links and admission are far from their limits.

@@ -198,7 +198,7 @@ func (j *Job) archives() []archive {
 		return []archive{recent}
 	}
 	recent.classes[1].Weight -= 6
-	devices := max(10, j.Turbines)
+	devices := max(10, j.Turbines/3)
 	return []archive{
 		recent,
 		{"uneven", devices, 3 * year, []bench.Class{{Range: year, Weight: 3}, {Range: 3 * year, Series: 200, Weight: 1}}},
