@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/shardline/shardline/internal/sql/tree"
@@ -49,6 +48,33 @@ func (a *aggregator) add(state tree.State, in row, held *account) error {
 		return held.take(grown)
 	}
 	return err
+}
+
+// addAll adds each row to the state at its position. An argument that is a column is passed where it lies.
+func (a *aggregator) addAll(states []tree.State, positions []int, batch []row, held *account) error {
+	t := a.operands
+	if a.filter != nil || len(t.values) > 1 || len(t.values) != len(t.copied) || a.Func.TakesNulls {
+		for i, in := range batch {
+			if err := a.add(states[positions[i]], in, held); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	first, end, total := 0, len(t.copied), 0
+	if end > 0 {
+		first = t.copied[0][1]
+		end += first
+	}
+	for i, in := range batch {
+		if args := in[first:end]; !hasNull(args) {
+			grown, err := states[positions[i]].Add(args)
+			if total += grown; err != nil {
+				return err
+			}
+		}
+	}
+	return held.take(total)
 }
 
 func (r *run) newState(a *aggregator, held *account) (tree.State, error) {
@@ -116,30 +142,44 @@ func (s *sortingState) Result() (value.Value, error) {
 // groups has the groups so far, in the order in which they were first seen.
 type groups struct {
 	*run
+	keyer  *keyer
 	calls  []*aggregator
 	keys   store
 	states []tree.State // those of each group in turn
 	byKey  map[string]int
 
-	// Neighbours mostly belong to one group.
-	lastKey []byte
-	last    int
+	current int   // the group of the last row
+	firsts  []int // for each row of a batch, where its group's states begin
 }
 
-func (g *groups) find(key []byte, values []value.Value) (int, error) {
-	if len(g.byKey) > 0 && bytes.Equal(key, g.lastKey) {
-		return g.last, nil
+func (g *groups) find(in row) error {
+	if changed, err := g.keyer.advance(in); err != nil || !changed && len(g.byKey) > 0 {
+		return err
 	}
-	i, known := g.byKey[string(key)]
-	if !known {
-		i = len(g.byKey)
-		g.byKey[string(key)] = i
-		if err := g.start(len(key), values); err != nil {
-			return 0, err
+	var known bool
+	if g.current, known = g.byKey[string(g.keyer.key)]; known {
+		return nil
+	}
+	g.current = len(g.byKey)
+	g.byKey[string(g.keyer.key)] = g.current
+	return g.start(len(g.keyer.key), g.keyer.values)
+}
+
+// add finds the groups of a whole batch, and then feeds one call after the other.
+func (g *groups) add(batch []row) error {
+	g.firsts = slices.Grow(g.firsts[:0], len(batch))[:len(batch)]
+	for i := 0; i < len(batch) && len(g.keyer.types) > 0; i++ {
+		if err := g.find(batch[i]); err != nil {
+			return err
+		}
+		g.firsts[i] = g.current * len(g.calls)
+	}
+	for k, a := range g.calls {
+		if err := a.addAll(g.states[min(k, len(g.states)):], g.firsts, batch, g.keys.account); err != nil {
+			return err
 		}
 	}
-	g.lastKey, g.last = append(g.lastKey[:0], key...), i
-	return i, nil
+	return nil
 }
 
 func (g *groups) start(keyBytes int, values []value.Value) error {
@@ -165,31 +205,13 @@ func (r *run) aggregate(n *tree.Aggregate) source {
 	return func(emit sink) error {
 		held := r.newAccount()
 		defer held.close()
-		g := &groups{run: r, calls: calls, keys: store{account: held}, byKey: map[string]int{}}
+		g := &groups{run: r, keyer: keyer, calls: calls, keys: store{account: held}, byKey: map[string]int{}}
 		if len(n.Groups) == 0 {
-			if _, err := g.find(nil, nil); err != nil {
+			if err := g.find(nil); err != nil {
 				return err
 			}
 		}
-		err := eachRow(input, func(in row) error {
-			group := 0
-			if len(n.Groups) > 0 {
-				key, err := keyer.keyOf(in)
-				if err == nil {
-					group, err = g.find(key, keyer.values)
-				}
-				if err != nil {
-					return err
-				}
-			}
-			for i, a := range calls {
-				if err := a.add(g.states[group*len(calls)+i], in, held); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
+		if err := input(g.add); err != nil {
 			return err
 		}
 		return out.fill(emit, func() error { return g.results(out) })

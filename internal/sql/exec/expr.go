@@ -112,7 +112,7 @@ func (r *run) callOf(c *tree.Call) evaluator {
 		return body(r.settings, args.values)
 	}
 	if !slices.ContainsFunc(c.Func.Params, isLong) && !isLong(c.Func.Result) {
-		return eval
+		return withPlainFloats(c, eval)
 	}
 	// Such a call can be slow, and its result large. A statement may have very many, each of whose results is held until its next.
 	largest := 256
@@ -181,6 +181,7 @@ type keyer struct {
 	*tuple
 	types []value.Type
 	key   []byte
+	last  []value.Value // those of key
 }
 
 func (r *run) keyer(exprs []tree.Expr) *keyer {
@@ -189,11 +190,23 @@ func (r *run) keyer(exprs []tree.Expr) *keyer {
 
 // keyOf returns bytes that last until the next call.
 func (k *keyer) keyOf(in row) ([]byte, error) {
+	_, err := k.advance(in)
+	return k.key, err
+}
+
+// advance sets the key to a row's, and reports whether that may be another. Neighbours mostly have the same.
+func (k *keyer) advance(in row) (changed bool, _ error) {
 	if err := k.compute(in); err != nil {
-		return nil, err
+		return false, err
 	}
-	k.key = appendKey(k.key[:0], k.types, k.values)
-	return k.key, nil
+	changed = k.last == nil
+	for i := range k.last {
+		changed = changed || !k.last[i].Same(k.values[i])
+	}
+	if changed {
+		k.key, k.last = appendKey(k.key[:0], k.types, k.values), append(k.last[:0], k.values...)
+	}
+	return changed, nil
 }
 
 func appendKey(key []byte, types []value.Type, values []value.Value) []byte {

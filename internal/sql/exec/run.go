@@ -102,6 +102,9 @@ func (r *run) node(n tree.Node) source {
 	case *tree.Limit:
 		return r.limit(n)
 	case *tree.Distinct:
+		if sort, ok := n.Input.(*tree.Sort); ok {
+			return r.firstOfEach(sort, n.On)
+		}
 		return r.distinct(r.node(n.Input), n.On)
 	case *tree.SetOp:
 		return r.setOp(n)

@@ -48,8 +48,8 @@ func (t table) addAggregates() {
 
 	for _, of := range slices.Concat(numberTypes, momentTypes, []value.Type{value.Text, value.OID, value.Time, value.Interval}) {
 		compare := value.Comparer(of)
-		addAggregate(t, "max", of, extreme{compare: compare, sign: 1, keepsFirst: of == value.Interval}, of)
-		addAggregate(t, "min", of, extreme{compare: compare, sign: -1, keepsFirst: of == value.Interval}, of)
+		addAggregate(t, "max", of, extreme{compare: compare, sign: 1}, of)
+		addAggregate(t, "min", of, extreme{compare: compare, sign: -1}, of)
 	}
 	addAggregate(t, "bool_or", value.Bool, extreme{compare: value.Comparer(value.Bool), sign: 1}, value.Bool)
 	addAggregate(t, "bool_and every", value.Bool, extreme{compare: value.Comparer(value.Bool), sign: -1}, value.Bool)
@@ -216,12 +216,11 @@ func (m *spanMean) Result() (value.Value, error) {
 	return divideSpan(m.sum.args[0], float64(m.n))
 }
 
-// extreme is min or max. Of equal values that are written differently, it keeps the same one as PostgreSQL.
+// extreme is min or max. Of equal values that are written differently, it keeps the last, as PostgreSQL does.
 type extreme struct {
-	best       value.Value
-	compare    func(a, b value.Value) int
-	sign       int8
-	keepsFirst bool
+	best    value.Value
+	compare func(a, b value.Value) int
+	sign    int8
 }
 
 func (e *extreme) Add(a []value.Value) (grown int, _ error) {
@@ -229,7 +228,7 @@ func (e *extreme) Add(a []value.Value) (grown int, _ error) {
 		e.best = a[0]
 		return e.best.Bytes(), nil
 	}
-	if order := int(e.sign) * e.compare(a[0], e.best); order > 0 || order == 0 && !e.keepsFirst {
+	if int(e.sign)*e.compare(a[0], e.best) >= 0 {
 		e.best = a[0]
 	}
 	return 0, nil

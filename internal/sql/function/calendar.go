@@ -1,6 +1,7 @@
 package function
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -65,8 +66,34 @@ func Truncate(unit string, instant int64, zone *time.Location) (_ int64, known b
 	return fromLocal(midnight(year, month, day), zone), true
 }
 
+// stretch remembers a result for as long as a zone's clocks show the same unit, or day if the unit is longer, at the same offset.
+type stretch struct {
+	unit       string
+	zone       *time.Location
+	start, end int64
+	result     value.Value
+}
+
+func (s *stretch) holds(unit string, instant int64, zone *time.Location) bool {
+	return instant >= s.start && instant < s.end && zone == s.zone && unit == s.unit
+}
+
+func (s *stretch) set(unit string, instant int64, zone *time.Location, result value.Value) {
+	length := cmp.Or(unitLengths[unit], value.MicrosPerDay)
+	_, into := value.FloorDivide(toLocal(instant, zone), length)
+	*s = stretch{unit, zone, instant - into, instant - into + length, result}
+	from, to := time.UnixMicro(instant).In(zone).ZoneBounds()
+	if !from.IsZero() {
+		s.start = max(s.start, from.UnixMicro())
+	}
+	if !to.IsZero() {
+		s.end = min(s.end, to.UnixMicro())
+	}
+}
+
 func truncator(of value.Type) func() tree.Body {
 	return func() tree.Body {
+		var same stretch
 		zoneNamed := lastResult(value.ParseZone)
 		unitNamed := lastResult(func(s string) (string, error) { return Unit(s), nil })
 		return func(s *value.Settings, a []value.Value) (_ value.Value, err error) {
@@ -77,11 +104,18 @@ func truncator(of value.Type) func() tree.Body {
 				}
 			}
 			unit, _ := unitNamed(a[0].Text())
-			start, known := Truncate(unit, a[1].Int(), zone)
-			if !known {
-				return value.Null, unknownUnit(unit, of)
+			if !same.holds(unit, a[1].Int(), zone) {
+				start, known := Truncate(unit, a[1].Int(), zone)
+				if !known {
+					return value.Null, unknownUnit(unit, of)
+				}
+				v, err := newMoment(start, true)
+				if err != nil {
+					return v, err
+				}
+				same.set(unit, a[1].Int(), zone, v)
 			}
-			return newMoment(start, true)
+			return same.result, nil
 		}
 	}
 }
@@ -114,21 +148,31 @@ func extractor(of value.Type, asNumeric bool) func() tree.Body {
 		}
 	}
 	return func() tree.Body {
+		var same stretch
 		unitNamed := lastResult(func(s string) (string, error) { return Unit(s), nil })
 		return func(s *value.Settings, a []value.Value) (value.Value, error) {
 			unit, _ := unitNamed(a[0].Text())
-			f, known := extract(unit, of, a[1], zoneFor(of, s))
+			zone := zoneFor(of, s)
+			if same.holds(unit, a[1].Int(), zone) {
+				return same.result, nil
+			}
+			f, known := extract(unit, of, a[1], zone)
 			if !known {
 				return value.Null, unknownUnit(unit, of)
 			}
-			if !asNumeric {
-				return value.NewFloat(floatField(unit, of, a[1], f)), nil
+			v := value.NewFloat(floatField(unit, of, a[1], f))
+			if asNumeric {
+				whole, ok := multiply64(f.whole, f.divisor())
+				units, fits := add64(whole, f.micros)
+				if !ok || !fits {
+					return value.Null, value.Unsupported("so long an interval")
+				}
+				v = scaledInteger(units, f.scale)
 			}
-			units, ok := multiply64(f.whole, f.divisor())
-			if units, fits := add64(units, f.micros); ok && fits {
-				return scaledInteger(units, f.scale), nil
+			if f.scale == 0 && (of == value.Timestamp || of == value.Timestamptz) {
+				same.set(unit, a[1].Int(), zone, v)
 			}
-			return value.Null, value.Unsupported("so long an interval")
+			return v, nil
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package function
 
 import (
+	"sync"
+
 	"github.com/cockroachdb/apd/v3"
 
 	"github.com/shardline/shardline/internal/sql/tree"
@@ -52,15 +54,24 @@ func shifted(n *apd.BigInt, digits int64) *apd.BigInt {
 	if digits <= 0 {
 		return n
 	}
-	z := apd.NewBigInt(1)
-	if digits > 18 {
-		return z.Mul(n, z.Exp(apd.NewBigInt(10), apd.NewBigInt(digits), nil))
+	return new(apd.BigInt).Mul(n, powerOfTen(digits))
+}
+
+var smallPowersOfTen = sync.OnceValue(func() (powers *[39]apd.BigInt) {
+	powers = new([39]apd.BigInt)
+	powers[0].SetInt64(1)
+	for i := 1; i < len(powers); i++ {
+		powers[i].Mul(&powers[i-1], apd.NewBigInt(10))
 	}
-	factor := int64(1)
-	for range digits {
-		factor *= 10
+	return powers
+})
+
+// powerOfTen returns a number that must not be changed.
+func powerOfTen(n int64) *apd.BigInt {
+	if small := smallPowersOfTen(); n < int64(len(small)) {
+		return &small[n]
 	}
-	return z.Mul(n, z.SetInt64(factor))
+	return new(apd.BigInt).Exp(apd.NewBigInt(10), apd.NewBigInt(n), nil)
 }
 
 // aligned applies op to both numbers in units of the finer scale.
@@ -96,7 +107,7 @@ func (x decimal) overAt(y decimal, scale int64, away rounding) decimal {
 }
 
 func (x decimal) rounded(scale int64, away rounding) decimal {
-	return x.overAt(wholeDecimal(1), scale, away)
+	return x.overAt(decimal{powerOfTen(0), 0}, scale, away)
 }
 
 // leading returns the place and the value of the first digit in base 10,000, in which PostgreSQL chooses scales.
@@ -106,7 +117,7 @@ func (x decimal) leading() (weight, digit int64) {
 	}
 	weight, _ = value.FloorDivide(apd.NumDigits(x.units)-1-x.scale, 4)
 	shift := 4*weight + x.scale
-	digit = new(apd.BigInt).Quo(shifted(x.units, -shift), shifted(apd.NewBigInt(1), shift)).Int64()
+	digit = new(apd.BigInt).Quo(shifted(x.units, -shift), powerOfTen(max(0, shift))).Int64()
 	return weight, max(digit, -digit)
 }
 

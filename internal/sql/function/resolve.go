@@ -14,7 +14,37 @@ func Resolve(name string, args []value.Type, further []*tree.Function) (*tree.Fu
 	if f := ofAnyTypes(name, args); f != nil {
 		return f, nil
 	}
-	all := slices.Concat(builtIn()[name], further)
+	f, err := choose(name, args, slices.Concat(builtIn()[name], further))
+	if isDoubtful(name, args, f) {
+		return nil, &value.Error{Code: value.FeatureNotSupported, Message: Describe(name, args) + " is not supported", Hint: "Add a cast."}
+	}
+	return f, err
+}
+
+// polymorphic functions have one signature for all types in PostgreSQL, and one for each here.
+var polymorphic = strings.Fields(`array_agg array_append array_prepend array_cat array_position first_value last_value nth_value lag lead
+	mode percentile_cont percentile_disc -> ->>`)
+
+// isDoubtful reports whether PostgreSQL may choose other than f, which may be nil.
+// For a polymorphic function it finds a common type by other rules, which agree with ours only on plain numbers and times.
+func isDoubtful(name string, args []value.Type, f *tree.Function) bool {
+	switch {
+	case name == "||" && slices.Contains(args, value.Char):
+		return true
+	case !slices.Contains(polymorphic, name) && (name != "||" || f == nil || f.Result.Elem() == 0) || len(args) == 0:
+		return false
+	case args[0] == value.Unknown, IsOrderedSet(name) && slices.Contains(args, value.Unknown):
+		return true
+	}
+	for i := 0; f != nil && !strings.HasPrefix(name, "->") && i < len(args); i++ {
+		if param := f.Params[i]; args[i] != param && args[i] != value.Unknown && !slices.Contains(numberTypes, param) && !slices.Contains(momentTypes, param) {
+			return true
+		}
+	}
+	return false
+}
+
+func choose(name string, args []value.Type, all []*tree.Function) (*tree.Function, error) {
 	var candidates []*tree.Function
 	for _, f := range all {
 		if f = withArity(f, len(args)); f != nil {

@@ -172,6 +172,26 @@ func (g *Generator) Expression() Statement {
 	return Statement{Text: "SELECT " + e + " FROM " + table.Name, Zone: pick(g.r, Zones)}
 }
 
+// Ordering sorts, groups or joins the first table by a few of its columns, as they are. It may select equal values that are written differently,
+// so it gives only ranks and counts.
+func (g *Generator) Ordering() Statement {
+	table := g.tables[0]
+	var columns, keys []string
+	for range 1 + g.r.IntN(3) {
+		name := pick(g.r, table.Of).Name
+		columns, keys = append(columns, name), append(keys, name+" "+g.direction())
+	}
+	template := g.oneOf("SELECT *, rank() OVER (ORDER BY <keys>) FROM <table>;" +
+		"SELECT *, count(*) OVER (PARTITION BY <columns>) FROM <table>;" +
+		"SELECT count(*), count(DISTINCT <one>) FROM <table> GROUP BY <columns>;" +
+		"SELECT count(*) FROM <table> x JOIN <table> y USING (<one>);" +
+		"SELECT *, <one> IN (SELECT <one> FROM <table> WHERE b), (SELECT count(*) FROM <table> WHERE <one> = x.<one>) FROM <table> x;" +
+		"SELECT * FROM <table> WHERE $b")
+	names := strings.NewReplacer("<table>", table.Name, "<columns>", strings.Join(columns, ", "), "<keys>", strings.Join(keys, ", "), "<one>", pick(g.r, table.Of).Name)
+	template = strings.Replace(template, "$b", g.oneOf("f $C $N; f $C 'NaN'; l $C $N::int8; z $C $M; i $C 1; s $C $M"), 1)
+	return Statement{Text: names.Replace(g.fill(template, nil, 0)), Zone: pick(g.r, Zones)}
+}
+
 func fieldsOf(t *Table, prefix string) (fields []field) {
 	for _, c := range t.Of {
 		fields = append(fields, field{prefix + c.Name, letters[c.Type]})

@@ -65,6 +65,17 @@ func TestRandomStatementsAreAnsweredAsInPostgreSQL(t *testing.T) {
 		}
 		counts.check(0.6, 0.05)
 	})
+	t.Run("orders", func(t *testing.T) {
+		counts := &tally{T: t, postgres: postgres}
+		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+			table := sqltest.Edges("edges", seed, 40)
+			postgres.Load(t, table)
+			for g, i := sqltest.NewGenerator(seed, table), 0; i < 50; i++ {
+				counts.compare(seed, sqltest.Catalog{table}, g.Ordering())
+			}
+		}
+		counts.check(0.9, 0)
+	})
 	t.Run("queries", func(t *testing.T) {
 		counts := &tally{T: t, postgres: postgres}
 		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {

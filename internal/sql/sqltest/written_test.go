@@ -1,6 +1,8 @@
 package sqltest_test
 
 import (
+	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"regexp"
@@ -60,6 +62,36 @@ func TestWrittenStatements(t *testing.T) {
 			t.Errorf("%s\ngot the error %v, and PostgreSQL %v", s, got.Err, want.Err)
 		}
 	})
+}
+
+// Calls remember their last result, so these go through each change of the clocks in small steps, forward and back.
+func TestCalendarsAgreeAroundChangesOfTheClocks(t *testing.T) {
+	postgres := sqltest.StartPostgres(t)
+	for _, zone := range sqltest.Zones {
+		for _, day := range []string{"2024-03-10", "2024-03-31", "2024-04-06", "2024-10-05", "2024-10-27", "2024-11-03", "2040-12-31", "1985-12-31", "1895-01-01"} {
+			s := sqltest.Statement{Zone: zone, Ordered: true, Text: fmt.Sprintf(`
+				SELECT t, date_trunc('hour', t), date_trunc('day', t), date_trunc('week', t), extract(hour FROM t), extract(minute FROM t), date_part('doy', t),
+					extract(timezone FROM t), t::date, t::timestamp::timestamptz, t + '1 day', t - interval '1 month'
+				FROM (SELECT timestamptz '%s' + abs(i) * interval '13 minutes' - interval '20 hours' AS t FROM generate_series(-250, 250) i) q`, day)}
+			got := sqltest.Run(t.Context(), sqltest.Catalog{}, s)
+			if err := cmp.Or(got.Err, sqltest.Differ(s, sqltest.Ask(t.Context(), postgres.Conn, s), got)); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+// Batches, the rows kept for a limit and the like all begin again after some hundred rows.
+func TestLongerTablesAgree(t *testing.T) {
+	postgres, tables := sqltest.StartPostgres(t), sqltest.Catalog{sqltest.Measurement("scada", 3, 1500), sqltest.Measurement("mast", 4, 40)}
+	tables[0].BatchRows = 600
+	postgres.Load(t, tables...)
+	for _, s := range statementsIn(t, "answered.sql") {
+		s.Rounded = true
+		if err := sqltest.Differ(s, sqltest.Ask(t.Context(), postgres.Conn, s), sqltest.Run(t.Context(), tables, s)); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 var token = regexp.MustCompile(`'[^']*'|"[^"]*"|\w+|::|[<>=|]+|\S`)
