@@ -119,7 +119,7 @@ func (k *block) target(e syntax.Expr, clause string) *tree.Column {
 
 func (k *block) targetAt(i int) *tree.Column {
 	k.targets[i].expr = k.typed(k.targets[i].expr)
-	check(function.Groupable(k.targets[i].expr.Type()))
+	check(function.CheckComparable(k.targets[i].expr.Type()))
 	return &tree.Column{Index: i, Of: k.targets[i].expr.Type()}
 }
 
@@ -154,9 +154,7 @@ func (k *block) shownTarget(e syntax.Expr, clause string) int {
 func (k *block) sortKeys(order []syntax.SortKey) (keys []tree.SortKey) {
 	checkWidth(len(order))
 	for _, o := range order {
-		c := k.target(o.Expr, "ORDER BY")
-		check(function.Sortable(c.Of))
-		keys = append(keys, tree.SortKey{Expr: c, Desc: o.Desc, NullsFirst: o.NullsFirst})
+		keys = append(keys, tree.SortKey{Expr: k.target(o.Expr, "ORDER BY"), Desc: o.Desc, NullsFirst: o.NullsFirst})
 	}
 	return keys
 }

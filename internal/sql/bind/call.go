@@ -122,9 +122,8 @@ func (b *binder) aggregateCall(e *syntax.Call, call *tree.Call, s *scope) tree.A
 		c.Order[i].Expr = c.Args[k]
 	}
 	for _, arg := range c.Args {
-		check(function.Groupable(arg.Type()))
+		check(function.CheckComparable(arg.Type()))
 		if !slices.Contains([]string{"count", "sum", "avg", "min", "max"}, c.Func.Name) {
-			check(function.Sortable(arg.Type()))
 			c.Order = append(c.Order, tree.SortKey{Expr: arg})
 		}
 	}
@@ -134,7 +133,7 @@ func (b *binder) aggregateCall(e *syntax.Call, call *tree.Call, s *scope) tree.A
 func (b *binder) orderOf(order []syntax.SortKey, s *scope) (keys []tree.SortKey) {
 	for _, o := range order {
 		e := b.typed(b.expr(o.Expr, s))
-		check(function.Sortable(e.Type()))
+		check(function.CheckComparable(e.Type()))
 		keys = append(keys, tree.SortKey{Expr: e, Desc: o.Desc, NullsFirst: o.NullsFirst})
 	}
 	return keys

@@ -143,7 +143,7 @@ func (b *binder) form(e *syntax.Form, s *scope) tree.Expr {
 		return function.Coalesce(b.unify(name, args)...)
 	case syntax.Greatest, syntax.Least:
 		args = b.unify(name, args)
-		check(function.Sortable(args[0].Type()))
+		check(function.CheckComparable(args[0].Type()))
 		return function.Extreme(string(e.Kind), args)
 	case syntax.Array:
 		if len(args) == 0 {

@@ -152,7 +152,7 @@ func (b *binder) setOp(op *syntax.SetOp, outer *scope) result {
 		var err error
 		types[i], err = function.CommonType(name, []value.Type{types[i], rightTypes[i]})
 		if check(err); !op.All || op.Kind != "union" {
-			check(function.Groupable(types[i]))
+			check(function.CheckComparable(types[i]))
 		}
 	}
 	left.node = &tree.SetOp{Kind: setOpKinds[op.Kind], All: op.All, Left: b.converted(left.node, types), Right: b.converted(right.node, types)}

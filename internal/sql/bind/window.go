@@ -68,7 +68,7 @@ func (k *block) defineWindow(w *syntax.Window) *windowDefinition {
 	k.scope.in("window definitions", aggregates, func() {
 		for _, e := range k.exprs(w.Partition, k.scope) {
 			e = k.typed(e)
-			check(function.Groupable(e.Type()))
+			check(function.CheckComparable(e.Type()))
 			d.partition = append(d.partition, e)
 		}
 		if w.Order != nil {

@@ -175,6 +175,10 @@ func (p *pairing) lateral(left, right *side, bind func(row) error) error {
 	})
 }
 
+// headStartBytes is how much of the right side is read first. If that is all of it, the rows come in the order of the left,
+// as they mostly do in PostgreSQL, and as some clients' queries of catalogues expect.
+const headStartBytes = 256 << 10
+
 // hashed keeps the smaller side, and streams the other. Nothing says which is smaller, so it reads both evenly until one ends.
 func (p *pairing) hashed(left, right *side) error {
 	type reading struct {
@@ -189,7 +193,7 @@ func (p *pairing) hashed(left, right *side) error {
 		defer s.stop()
 	}
 	for {
-		if small.kept.bytes > large.kept.bytes {
+		if small.kept.bytes > large.kept.bytes && (small.side != right || small.kept.bytes > headStartBytes) {
 			small, large = large, small
 		}
 		batch, err := small.next()

@@ -198,6 +198,13 @@ func TestClosingEarlyEndsEveryScan(t *testing.T) {
 	}
 }
 
+func TestAJoinWithASmallTableKeepsTheOrderOfTheLeft(t *testing.T) {
+	got := sqltest.Run(t.Context(), sqltest.Catalog{}, sqltest.Statement{Text: "SELECT a FROM (VALUES (900), (3), (50)) v (a) JOIN generate_series(1, 1000) b ON a = b"})
+	if text := fmt.Sprint(got.Rows, got.Err); text != "[[900] [3] [50]] <nil>" {
+		t.Error(text)
+	}
+}
+
 func BenchmarkRun(b *testing.B) {
 	table := fleet(200, 5000)
 	for _, c := range [][2]string{

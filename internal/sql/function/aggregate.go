@@ -69,7 +69,7 @@ func (t table) addAggregates() {
 	}
 	for _, by := range []value.Type{value.Timestamptz, value.Int8} {
 		for _, of := range plainTypes {
-			if Sortable(of) == nil {
+			if CheckComparable(of) == nil {
 				addAggregate(t, "first", of, endpoint{compare: value.Comparer(of)}, of, by)
 				addAggregate(t, "last", of, endpoint{compare: value.Comparer(of), last: true}, of, by)
 			}

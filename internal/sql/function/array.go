@@ -72,7 +72,7 @@ func (t table) addArrays() {
 			}
 			return counted(n, func(i int) value.Value { return value.NewInt(first + int64(i)) }), nil
 		}, of, integer)
-		if !isVector(of) && Groupable(elem) == nil {
+		if !isVector(of) && CheckComparable(elem) == nil {
 			t.addArrayOperators(of)
 		}
 	}

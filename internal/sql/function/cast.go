@@ -145,7 +145,7 @@ func converter(from, to value.Type) tree.Body {
 func Input(t value.Type, text string, s *value.Settings) (value.Value, error) {
 	v, err := value.ParseText(t, text, s)
 	if err == nil && t == value.JSONB {
-		err = checkComparable(v)
+		err = checkNumbersOfJSON(v)
 	}
 	return v, err
 }

@@ -7,20 +7,12 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// Groupable returns an error unless values of the type can be tested for equality.
-func Groupable(t value.Type) error {
+// CheckComparable returns an error unless values of the type have an order.
+func CheckComparable(t value.Type) error {
 	if t == value.JSON || t.Elem() == value.JSON || !slices.Contains(anyTypes(), t) {
 		return value.Unsupported("comparing values of type %s", t)
 	}
 	return nil
-}
-
-// Sortable returns an error unless values of the type have an order.
-func Sortable(t value.Type) error {
-	if t == value.JSONB || t.Elem() == value.JSONB {
-		return value.Unsupported("ordering values of type %s", t)
-	}
-	return Groupable(t)
 }
 
 // outcomes has, for each comparison, its result if the left side is less, equal and greater.
@@ -39,20 +31,16 @@ func Outcomes(f *tree.Function) (results [3]bool, ok bool) {
 func (t table) addComparisons() {
 	pairs := [][2]value.Type{{value.Float4, value.Float8}, {value.Float8, value.Float4}}
 	for _, of := range anyTypes() {
-		if Groupable(of) == nil && of != value.Varchar && (!isOID(of) || of == value.OID) {
+		if CheckComparable(of) == nil && of != value.Varchar && (!isOID(of) || of == value.OID) {
 			pairs = append(pairs, [2]value.Type{of, of})
 		}
 	}
 	for _, pair := range pairs {
 		compare := value.Comparer(pair[0])
 		for name, results := range outcomes {
-			var body tree.Body
-			if results[0] == results[2] || Sortable(pair[0]) == nil {
-				body = func(_ *value.Settings, a []value.Value) (value.Value, error) {
-					return value.NewBool(results[1+max(-1, min(1, compare(a[0], a[1])))]), nil
-				}
-			}
-			t.add(name, value.Bool, body, pair[0], pair[1])
+			t.add(name, value.Bool, func(_ *value.Settings, a []value.Value) (value.Value, error) {
+				return value.NewBool(results[1+max(-1, min(1, compare(a[0], a[1])))]), nil
+			}, pair[0], pair[1])
 		}
 	}
 }

@@ -74,8 +74,8 @@ func jsonContains(whole, part value.Value) (value.Value, error) {
 	return value.NewBool(contains), err
 }
 
-// checkComparable refuses a number such as 1.0, which equals one that is written otherwise. Then equal documents have equal texts.
-func checkComparable(document value.Value) error {
+// checkNumbersOfJSON refuses a number such as 1.0, which equals one that is written otherwise. Then equal documents have equal texts.
+func checkNumbersOfJSON(document value.Value) error {
 	decoder := json.NewDecoder(strings.NewReader(document.Text()))
 	decoder.UseNumber()
 	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {

@@ -38,8 +38,8 @@ func TestEveryFunctionIsChosenAndComputedAsInPostgreSQL(t *testing.T) {
 			}
 			f := signatures[name][r.IntN(len(signatures[name]))]
 			s := sqltest.Statement{Text: "SELECT " + callOf(r, f) + " FROM edges", Zone: "Europe/Oslo", Rounded: strings.HasPrefix(name, "log")}
-			if strings.Contains(s.Text, `"sum"(f)`) || strings.Contains(s.Text, `"avg"(f)`) {
-				continue // these are exact here
+			if strings.Contains(s.Text, `"sum"(f)`) || strings.Contains(s.Text, `"avg"(f)`) || strings.Contains(s.Text, "'::regproc") {
+				continue // sums are exact here, and there is no catalogue of functions
 			}
 			got := sqltest.Run(t.Context(), sqltest.Catalog{&few}, s)
 			if got.Refused() {

@@ -41,10 +41,10 @@ func (t table) addStatistics() {
 	} {
 		addAggregate(t, name, f8, moments{finish: finish}, f8, f8)
 	}
-	addAggregate(t, "percentile_cont", f8, collection{finish: continuousPercentile}, f8, f8)
+	addAggregate(t, "percentile_cont", f8, percentile{collection{finish: continuousPercentile}}, f8, f8).takingNulls()
 	for _, of := range plainTypes {
-		if Sortable(of) == nil {
-			addAggregate(t, "percentile_disc", of, collection{finish: discretePercentile(of)}, of, f8)
+		if CheckComparable(of) == nil {
+			addAggregate(t, "percentile_disc", of, percentile{collection{finish: discretePercentile(of)}}, of, f8).takingNulls()
 			addAggregate(t, "mode", of, collection{finish: mode(of)}, of)
 		}
 	}
@@ -131,17 +131,20 @@ func (m *decimalMoments) Result() (value.Value, error) {
 	return variance.value()
 }
 
-func checkFraction(fraction float64) error {
-	if !(fraction >= 0 && fraction <= 1) {
-		return value.Errorf(numberOutOfRange, "percentile value %g is not between 0 and 1", fraction)
+// percentile collects values, and checks the fraction even if they are all null.
+type percentile struct{ collection }
+
+func (p *percentile) Add(a []value.Value) (int, error) {
+	if fraction := a[1].Float(); !(fraction >= 0 && fraction <= 1) {
+		return 0, value.Errorf(numberOutOfRange, "percentile value %g is not between 0 and 1", fraction)
 	}
-	return nil
+	if a[0].IsNull() || a[1].IsNull() {
+		return 0, nil
+	}
+	return p.collection.Add(a)
 }
 
 func continuousPercentile(values []value.Value, fraction value.Value) (value.Value, error) {
-	if err := checkFraction(fraction.Float()); err != nil {
-		return value.Null, err
-	}
 	slices.SortFunc(values, value.Comparer(value.Float8))
 	place := float64(fraction.Float() * float64(len(values)-1))
 	below := math.Floor(place)
@@ -154,9 +157,6 @@ func continuousPercentile(values []value.Value, fraction value.Value) (value.Val
 
 func discretePercentile(of value.Type) func([]value.Value, value.Value) (value.Value, error) {
 	return func(values []value.Value, fraction value.Value) (value.Value, error) {
-		if err := checkFraction(fraction.Float()); err != nil {
-			return value.Null, err
-		}
 		slices.SortFunc(values, value.Comparer(of))
 		return values[max(0, int(math.Ceil(fraction.Float()*float64(len(values))))-1)], nil
 	}

@@ -11,8 +11,7 @@ import (
 )
 
 // Comparer gives PostgreSQL's order of a type in the collation C. It is for values other than NULL.
-// NaN equals itself and is above all else, and -0 equals 0. For json and jsonb the order is that of the text,
-// which is not PostgreSQL's.
+// NaN equals itself and is above all else, and -0 equals 0. The type json has no order.
 func Comparer(t Type) func(a, b Value) int {
 	switch t {
 	case Float4, Float8:
@@ -25,6 +24,8 @@ func Comparer(t Type) func(a, b Value) int {
 			bDays, bMicros := b.Interval().length()
 			return cmp.Or(cmp.Compare(aDays, bDays), cmp.Compare(aMicros, bMicros))
 		}
+	case JSONB:
+		return compareJSONB
 	case Bpchar:
 		return func(a, b Value) int { return strings.Compare(unpadded(a), unpadded(b)) }
 	}

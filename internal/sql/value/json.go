@@ -1,7 +1,6 @@
 package value
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -62,7 +61,6 @@ func appendJSONB(dst []byte, document any) (_ []byte, err error) {
 		return append(dst, ']'), nil
 	case map[string]any:
 		dst = append(dst, '{')
-		shortFirst := func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
 		for i, name := range slices.SortedFunc(maps.Keys(d), shortFirst) {
 			if dst, err = appendJSONB(append(AppendJSONString(separated(dst, i), name), ": "...), d[name]); err != nil {
 				return nil, err

@@ -69,3 +69,4 @@ SELECT * FROM scada WHERE (turbine, time) IN (SELECT turbine, max(time) FROM sca
 SELECT (site, wind) IN (SELECT site, wind FROM mast), (site, 'T1') NOT IN (SELECT site, turbine FROM mast), (time, turbine) > ('2024-03-31', 'T1') FROM scada
 SELECT * FROM scada s FULL JOIN mast m USING (turbine) LEFT JOIN mast n ON n.time = s.time WHERE s.time > '2024-04-01' AND m.turbine IN ('T1', 'T2')
 SELECT 'a'::name || '_', 'a'::varchar || ' unsigned', '_' || 'a'::name, 'a'::name || '_' || 1::oid, 'a'::name || 'b'::varchar, ARRAY['a'] || 'b'::text, ARRAY[1] || '{2}'
+SELECT j::jsonb FROM unnest(ARRAY['{"b": "x", "aa": "y"}', '{"b": "x", "c": "y"}', '{"b": "w", "zz": "y"}', '{"z": 1}', '{"aa": 1}', '{}', '[]', '[[]]', '[null]', '[2]', '[10]', '[1, 1]', 'null', '"a"', '9', '-2.5', 'true', 'false']) j ORDER BY 1
