@@ -5,3 +5,10 @@ mutant large-idle-scout gateway/scout.go 'scoutEvery = 5 * time.Second' 'scoutEv
 mutant large-stall-seals storage/home/seal.go ' || r.svc.Host.Woken()' '' ./internal/sim/overload -run EndOfABurst
 mutant large-stranger ../client/gateways.go 'if n.stranger(resp) {' 'if false {' ./client -run FromAnotherCluster
 mutant large-given-next ../client/gateways.go 'len(f.tried) > f.overloaded' 'false' ./client -run GivenNodeNext
+mutant large-rebuilds replication/placement/rebuilds.go 'if r.Busy[leader] || r.Busy[newcomer] {' 'if false {' ./internal/sim/overload -run RebuildOfALostZone
+mutant large-newcomer gateway/moved.go 'len(g.Leaving) == 0 ||' 'true ||' ./internal/sim/overload -run RebuildOfALostZone
+mutant large-dead-node net/liveness/table.go 'missed || dead ||' 'missed || dead && false ||' ./internal/sim/overload -run RebuildOfALostZone
+mutant large-gives-way replication/consensus/steer.go 'r.burstUntil = now + burstGap' 'r.burstUntil = 0' ./internal/sim/overload -run GiveWayToAFlood
+mutant large-helpers gateway/helpers.go 'if g.calm || g.Late' 'if true || g.Late' ./internal/sim/overload -run OtherCellsHelp
+mutant large-popular gateway/rushes.go 'leastStreak, streakFor = 3' 'leastStreak, streakFor = 1' ./internal/sim/overload -run FewBoardsAreHelped
+mutant large-take-back gateway/jobs.go ' || s.takeBack(task)' '' ./internal/sim/overload -run HelpersChangeNoAnswer

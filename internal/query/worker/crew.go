@@ -99,7 +99,8 @@ type shift struct {
 	call  *workCall
 	ctx   context.Context
 	chunk *chunk
-	far   bool          // it reads offloaded slices
+	far   bool // it reads offloaded slices, or helps
+	helps bool
 	task  int           // the one at work
 	next  int           // the first that has not been tried
 	began time.Duration // this try
@@ -124,6 +125,9 @@ func (s *shift) Park(wait func() error) error {
 	s.call.crew.relieve(s.ctx, s.chunk, s.next, most)
 	return s.core.park(s.ctx, wait)
 }
+
+// Helps implements holder.Helper.
+func (s *shift) Helps() bool { return s.helps }
 
 func (s *shift) Batch() *paged.Batch { return &s.batch }
 

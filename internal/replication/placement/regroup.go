@@ -144,6 +144,8 @@ func newRegrouper(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64) *r
 	// times the mean would be nearly all of that.
 	slack := groupSlack
 	slack[Bytes] = min(slack[Bytes], max(2, float64(len(byGroup))/4))
+	// No exception can divide a span, so where there are few groups for each node, one must not fill a disk by itself.
+	slack[Bytes] = min(slack[Bytes], max(2, 2*float64(len(byGroup))/float64(len(activeNodes(t)))))
 	for _, group := range r.groups {
 		group.limit = limit(slack, groupLeast)
 	}

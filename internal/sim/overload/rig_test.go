@@ -36,12 +36,14 @@ type rig struct {
 	blockedUntil map[[2]cluster.NodeID]time.Duration
 	serving      time.Duration // what HTTP takes of a core for each request
 	token        string        // see useNamedToken
+	readsAnswers bool          // they are then JSON, and in outcome.text
 }
 
 type server struct {
 	*node.Node
 	http.Handler
-	guard *api.Guard
+	guard   *api.Guard
+	metrics *prometheus.Registry
 }
 
 func simulate(seed uint64, main func(*rig)) sim.Result { return simulateOn(seed, nodes, nodes, main) }
@@ -85,8 +87,9 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	p.Cores = r.cores[m.ID-1]
 	shares := tuning.Split(1 << 30)
 	shares.Copies = 0
+	metrics := prometheus.NewRegistry()
 	n, err := node.Open(node.Config{
-		Runtime: p, Net: narrow{m.Net, p, r}, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
+		Runtime: p, Net: narrow{m.Net, p, r}, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: metrics,
 		Topology: r.topology, Create: m.Starts == 1, Memory: shares, Cores: 2, LogTuning: consensus.Tuning{Hinder: m.Hinder},
 	})
 	if err != nil {
@@ -94,9 +97,9 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	}
 	guard := api.NewGuard(api.Tokens{}, nil)
 	r.running[p] = &server{n, api.New(api.Config{
-		Backend: api.Backend{Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Groups: func() int { return len(r.topology.Groups) }},
+		Backend: api.Backend{Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return len(r.topology.Groups) }},
 		Runtime: p, Turns: n.Turns, MemoryBytes: shares.Writes, Guard: guard,
-	}), guard}
+	}), guard, metrics}
 	if r.token != "" {
 		r.requireTokens(p)
 	}
@@ -135,12 +138,14 @@ func (r *rig) start(req request, done func(outcome)) {
 	p.Go(func() {
 		in, out, began := httptest.NewRequest(http.MethodPost, "http://localhost"+req.path, strings.NewReader(req.body)), httptest.NewRecorder(), w.Now()
 		in.Header.Set("X-Shardline-Client", req.client)
-		in.Header.Set("Accept", arrowio.ContentType)
+		if !r.readsAnswers {
+			in.Header.Set("Accept", arrowio.ContentType)
+		}
 		in.Header.Set("Authorization", "Bearer "+r.token)
 		p.Spend(r.serving)
 		r.running[p].ServeHTTP(out, in)
 		o := outcome{status: out.Code, took: w.Now() - began, over: w.Now()}
-		if o.status >= 300 {
+		if o.status >= 300 || r.readsAnswers {
 			o.text = out.Body.String()
 			o.retryAfter, _ = time.ParseDuration(out.Header().Get("Retry-After") + "s")
 		}
