@@ -129,10 +129,11 @@ func slicesOn(m *sim.Machine) []string {
 	return slices.DeleteFunc(m.Disk.Files(), func(path string) bool { return !strings.HasSuffix(path, ".slice") })
 }
 
+// pause stops a machine a second into the burst. No client uses it.
 func (r *rig) pause(m *sim.Machine) {
-	r.gateways = slices.DeleteFunc(r.gateways, func(other *sim.Machine) bool { return other == m })
+	r.gateways = slices.DeleteFunc(slices.Clone(r.gateways), func(other *sim.Machine) bool { return other == m })
 	r.World.Main().Go(func() {
-		r.Sleep(500 * time.Millisecond) // until it has answered its clients
+		r.Sleep(time.Second)
 		m.Process.Pause()
 	})
 }
@@ -140,7 +141,13 @@ func (r *rig) pause(m *sim.Machine) {
 func TestHelpersChangeNoAnswer(t *testing.T) {
 	t.Parallel()
 	for name, meanwhile := range map[string]func(*rig){
-		"a helper is paused": func(r *rig) { r.pause(r.byUse()[farmNodes-1]) },
+		"helpers are paused": func(r *rig) {
+			for _, m := range r.byUse()[6:] {
+				if m.ID%3 == 0 {
+					r.pause(m)
+				}
+			}
+		},
 		"a holder is paused": func(r *rig) { r.pause(r.byUse()[0]) },
 		"a holder's copies rot": func(r *rig) {
 			m := r.byUse()[0]
@@ -160,14 +167,21 @@ func TestHelpersChangeNoAnswer(t *testing.T) {
 					r.loadFarm(0, few)
 					r.must(request{path: "/write", body: "m,farm=0,id=1 s1=7e6,s2=-7e6 12345678901234"}) // a late point
 					r.must(request{path: "/api/v1/admin/delete", body: `{"series":["{id=\"2\"}"],"start":"1970-01-01T01:00:00Z","end":"1970-01-01T01:30:00Z"}`})
+					board := func(i int) request { // every other one has one run of each series
+						req := r.turbineBoard(0, i/2)
+						if i%2 == 1 {
+							req.body = strings.Replace(req.body, fmt.Sprintf(`%d,"points":20`, 8*time.Hour), fmt.Sprintf(`%d,"points":5`, time.Hour-1), 1)
+						}
+						return req
+					}
 					var want []string
-					for turbine := range few {
-						want = append(want, linesOf(r.do(r.turbineBoard(0, turbine))))
+					for i := range 2 * few {
+						want = append(want, linesOf(r.do(board(i))))
 					}
 					r.slowCores(800)
 					meanwhile(r)
-					burst := &stream{rate: 90, next: func() request { return r.turbineBoard(0, r.World.Rand.IntN(few)) }}
-					r.offer(2*time.Second, burst)
+					burst := &stream{rate: 150, next: func() request { return board(r.World.Rand.IntN(2 * few)) }}
+					r.offer(3*time.Second, burst)
 					for _, o := range burst.answered {
 						if got := linesOf(o); !slices.Contains(want, got) || len(got) < 1000 {
 							r.World.Failf("a board is now %.300s", got)
