@@ -158,6 +158,11 @@ func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (change
 		return nil
 	})
 	paced := s.arrivals.follow(t, ids, views, s.cfg.Runtime.Now())
+	s.mu.Lock()
+	for _, n := range s.absent { // the nodes of a lost zone are given up a moment apart
+		paced.Busy[n] = true
+	}
+	s.mu.Unlock()
 	// A move sends a group's head over the network, so only a few run at once.
 	limit, movable := max(2, len(t.Nodes)/4), map[cluster.GroupID]bool{}
 	for i, id := range ids {

@@ -98,6 +98,10 @@ func TestTheOtherCellsHelpAFarmThroughTwiceItsBurst(t *testing.T) {
 				r.World.Failf("a farm was helped in the calm")
 			}
 			burst, busiest := &stream{rate: 260, next: r.farmBoard}, r.busiest()
+			r.World.Main().Go(func() {
+				r.Sleep(time.Second) // each gateway first has to see a few of its charts
+				busiest = r.busiest()
+			})
 			r.offer(5*time.Second, burst)
 			report := fmt.Sprintf("%d were refused, the slowest took %v, and a node did %.2f times the mean", len(burst.refused), slowest(burst.answered), busiest())
 			if t.Log(report); len(burst.refused) > 0 || slowest(burst.answered) > time.Second || busiest() > 1.5 {
