@@ -16,7 +16,7 @@ A part of a statement goes to the cluster only if that cannot change the answer.
 
 Two things are not as a plain reading of SQL would have them, and both are in functions of our own. `first(x, time)` tells the rows of one microsecond apart where the engine takes the greatest value. `energy` brings the windows that a line only passes, which would otherwise be lost from a report's sum.
 
-An aggregate above a join is not pushed down, so Superset's ranked chart reads the rows of its range.
+A BI tool's chart of the top 20 joins the table to a ranking. A subquery with a `LIMIT` of up to 1,000 that picks by a label is therefore run first, also by `EXPLAIN`, and becomes a list. No other aggregate above a join is pushed down.
 
 ## Beside DuckDB
 

@@ -67,6 +67,10 @@ func (s *site) storeMeasurement(name string, seed uint64, rows int) *sqltest.Tab
 	return table
 }
 
+func pushing(ctx context.Context, root tree.Node, settings *value.Settings) (tree.Node, error) {
+	return pushdown.Rewrite(ctx, root, settings, exec.NewBudget(1<<20))
+}
+
 // explaining is a rewrite that notes the plan.
 func explaining(plan *string) sqltest.Rewrite {
 	return func(_ context.Context, root tree.Node, settings *value.Settings) (tree.Node, error) {
@@ -88,7 +92,7 @@ func TestPushingDownChangesNoAnswer(t *testing.T) {
 			if i%10 == 0 {
 				statement = g.Query()
 			}
-			want, got := sqltest.Run(t.Context(), tables, statement), sqltest.Run(t.Context(), snapshot, statement, pushdown.Rewrite, explaining(&plan))
+			want, got := sqltest.Run(t.Context(), tables, statement), sqltest.Run(t.Context(), snapshot, statement, pushing, explaining(&plan))
 			if strings.Contains(plan, "aggregate of") { // the cluster tells the rows of one microsecond apart
 				statement.Text = byTime.ReplaceAllString(statement.Text, "$1, time_ns)")
 				want = sqltest.Run(t.Context(), tables, statement)
@@ -115,6 +119,7 @@ func TestUsualStatementsArePushedDown(t *testing.T) {
 	s := newSite(t, 1)
 	tables := sqltest.Catalog{s.storeMeasurement("scada", 1, 300)}
 	snapshot, _ := s.openSource("", 0)
+	const ranking = "SELECT turbine AS t, avg(power) AS m FROM scada GROUP BY 1 ORDER BY 2 DESC"
 	for _, c := range []struct{ zone, text, want string }{
 		{"", "SELECT date_bin('10 minutes', time, '2001-01-01'), sum(power) FROM scada GROUP BY 1", "every 10m0s: sum of power"},
 		{"", "SELECT turbine, max(power) FROM scada WHERE power IS NOT NULL GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2", "by turbine: max of power\n"},
@@ -123,13 +128,18 @@ func TestUsualStatementsArePushedDown(t *testing.T) {
 		{"", "SELECT turbine, last(status, time), max(time) FROM scada GROUP BY 1", "last of status"},
 		{"", "SELECT count(DISTINCT turbine), min(upper(site)) FROM scada", "by site, turbine"},
 		{"", "SELECT t, max(p) FROM (SELECT turbine AS t, power AS p FROM scada) q WHERE lower(t) <> 't1' GROUP BY t", "by turbine: max of power"},
+		{"", "SELECT date_trunc('hour', time), turbine, avg(power) FROM scada JOIN (" + ranking + " LIMIT 2) r ON turbine = t GROUP BY 1, 2", "by turbine every 1h"},
+		{"", "SELECT turbine, count(power) FROM scada WHERE turbine IN (SELECT t FROM (" + ranking + " LIMIT 3) r) GROUP BY 1", "by turbine: count"},
+		{"", "SELECT time, power / m FROM scada JOIN (" + ranking + " LIMIT 1) r ON t = turbine", `"turbine"=~"`},
+		{"", "SELECT count(wind) FROM scada JOIN (SELECT site AS s FROM scada ORDER BY time_ns, turbine LIMIT 9) r ON s = site", "Join"}, // which repeats rows
+		{"", "SELECT count(wind) FROM scada JOIN (" + ranking + " LIMIT 2 OFFSET 9) r ON t = turbine", "count of wind"},
 		{"Europe/Oslo", "SELECT date_trunc('day', time), avg(power) FROM scada GROUP BY 1", "every 1d in Europe/Oslo"},
 		{"Europe/Oslo", "SELECT date_trunc('hour', time), avg(power) FROM scada GROUP BY 1", "aggregate of"},
 		{"", "SELECT date_trunc('month', time AT TIME ZONE 'America/New_York'), sum(power) FROM scada GROUP BY 1", "every 1mo in America/New_York"},
 		{"", "SELECT time, power FROM scada WHERE power > 0 AND turbine LIKE 'T_' AND time >= '2024-06-01'", "from 2024-06-01T00:00:00Z, at the times of power"},
 	} {
 		statement, plan := sqltest.Statement{Text: c.text, Zone: c.zone, Loose: true}, ""
-		got := sqltest.Run(t.Context(), snapshot, statement, pushdown.Rewrite, explaining(&plan))
+		got := sqltest.Run(t.Context(), snapshot, statement, pushing, explaining(&plan))
 		if err := sqltest.Differ(statement, sqltest.Run(t.Context(), tables, statement), got); err != nil || len(got.Rows) == 0 || !strings.Contains(plan, c.want) {
 			t.Errorf("%s gave %d rows, %v, %v. Want %q in\n%s", c.text, len(got.Rows), got.Err, err, c.want, plan)
 		}
@@ -148,7 +158,7 @@ func TestSQLTotalsOverTimeFollowTheLines(t *testing.T) {
 		"SELECT energy(power, time), coalesce(max(power), -1) FROM m GROUP BY date_trunc('hour', time) ORDER BY date_trunc('hour', time)": "" +
 			"[[13 8] [15 8] [25 -1] [30 30] [0 30]]",
 	} {
-		if got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: text}, pushdown.Rewrite); fmt.Sprint(got.Rows) != want {
+		if got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: text}, pushing); fmt.Sprint(got.Rows) != want {
 			t.Errorf("%s gave %v, %v; want %s", text, got.Rows, got.Err, want)
 		}
 	}
@@ -165,7 +175,7 @@ func TestPushedAggregatesComeWholeInPages(t *testing.T) {
 		`SELECT id, date_bin('2 seconds', time, '2000-01-01'), max(power), count(*) FROM m WHERE "wind speed" < 3 GROUP BY 1, 2`,
 	} {
 		statement, plan, before := sqltest.Statement{Text: text}, "", pages.Load()
-		got := sqltest.Run(t.Context(), snapshot, statement, pushdown.Rewrite, explaining(&plan))
+		got := sqltest.Run(t.Context(), snapshot, statement, pushing, explaining(&plan))
 		if !strings.Contains(plan, "aggregate of") || pages.Load() < before+5 || len(got.Rows) < 20 {
 			t.Errorf("%s gave %d rows in %d requests, and %v, by\n%s", text, len(got.Rows), pages.Load()-before, got.Err, plan)
 		}
@@ -203,7 +213,7 @@ func TestAGroupComesThoughOnlyAnotherFieldHasPointsThere(t *testing.T) {
 		"SELECT count(power) FROM m GROUP BY site ORDER BY 1":                "[[0] [2]]",
 		"SELECT count(power) FROM m WHERE id < 'C' GROUP BY site ORDER BY 1": "[[2]]",
 	} {
-		if got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: text}, pushdown.Rewrite); fmt.Sprint(got.Rows) != want {
+		if got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: text}, pushing); fmt.Sprint(got.Rows) != want {
 			t.Errorf("%s gave %v, %v; want %s", text, got.Rows, got.Err, want)
 		}
 	}

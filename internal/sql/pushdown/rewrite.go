@@ -6,34 +6,46 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardline/shardline/internal/sql/exec"
 	"github.com/shardline/shardline/internal/sql/source"
 	"github.com/shardline/shardline/internal/sql/tree"
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// Rewrite returns a tree with the same rows, whose scans do more. It asks the cluster only where windows follow a zone's clocks
-// and the range is open.
-func Rewrite(ctx context.Context, root tree.Node, settings *value.Settings) (_ tree.Node, failure error) {
-	var offer func(n tree.Node) tree.Node
-	below := func(n tree.Node) tree.Node { return tree.Rewrite(n, offer) }
-	offer = func(n tree.Node) tree.Node {
-		if a, ok := n.(*tree.Aggregate); ok && failure == nil {
-			var pushed tree.Node
-			a = withoutProject(a)
-			if s := selectionOf(a.Input); s != nil {
-				pushed, failure = pushAggregate(ctx, a, s, settings)
-			}
-			return pushed
-		}
-		if f, ok := n.(*tree.Filter); ok {
-			if s := selectionOf(f); s != nil {
-				return tree.MapSubqueries(s.node(), below)
-			}
-		}
-		return nil
+// Rewrite returns a tree with the same rows, whose scans do more. It reads from the cluster to run a ranking that picks devices, and
+// to close a range whose windows follow a zone's clocks.
+func Rewrite(ctx context.Context, root tree.Node, settings *value.Settings, budget *exec.Budget) (tree.Node, error) {
+	r := &rewriter{ctx: ctx, settings: settings, budget: budget}
+	root = r.rewrite(root)
+	return root, r.err
+}
+
+type rewriter struct {
+	ctx      context.Context
+	settings *value.Settings
+	budget   *exec.Budget
+	err      error
+}
+
+func (r *rewriter) rewrite(n tree.Node) tree.Node {
+	if r.err != nil {
+		return n
 	}
-	root = below(root)
-	return root, failure
+	if a, ok := n.(*tree.Aggregate); ok {
+		a = r.withRankings(withoutProject(a))
+		if s := selectionOf(a.Input); s != nil && r.err == nil {
+			var pushed tree.Node
+			if pushed, r.err = pushAggregate(r.ctx, a, s, r.settings); pushed != nil {
+				return pushed
+			}
+		}
+		n = a
+	}
+	n = r.listRanked(r.joinRanked(n, false))
+	if s := selectionOf(n); s != nil {
+		return tree.MapSubqueries(s.node(), r.rewrite)
+	}
+	return tree.MapBelow(n, r.rewrite)
 }
 
 // withoutProject has an aggregate of a subquery's columns work those out itself.
