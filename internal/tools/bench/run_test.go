@@ -62,7 +62,8 @@ func TestOnARealCluster(t *testing.T) {
 
 	t.Run("answers are exact beside live writes and faults", func(t *testing.T) {
 		faulty := o
-		faulty.Fleet = mustFleet(t, "wide", 2) // a turbine of scada has outages, in which it writes nothing
+		faulty.Fleet = mustFleet(t, "wide", 2)     // a turbine of scada has outages, in which it writes nothing
+		faulty.WriteEvery = 100 * time.Millisecond // so that each window has a request with a reading, which come every 0.8 s
 		faulty.Faults = []Fault{{pause, busiestNode}, {kill, 1}}
 		report, err := Run(t.Context(), target, faulty)
 		if err != nil || report.Err() != nil {
