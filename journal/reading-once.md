@@ -39,6 +39,16 @@ A few machines were 85% busy while others were at 50%, and the busiest had reque
 Where cores are the limit, loyalty is worth little. Where disks are, too little of it brings back [the collapse](never-collapse.md). We took the middle, which gives up 6% of a simulated flood.
 The `scada` runs with less loyalty also had the smaller crew.
 
+**Loyalty now follows the disks' queues.** On eight machines with idle disks, wide boards queued for cores at some nodes while a third of all cores idled. So the cache's worth is 30 ms plus eight times the disks' backlog, up to the former 200, and the cores' backlog counts a quarter.
+The table is from the simulation, with eight nodes at 70 to 77% of their cores, quick disks and uneven boards, on four seeds. It does not charge the CPU time of a miss, which is about a tenth of a long chart's.
+
+| The cache's least worth; the cores' backlog counts | p98 of wide boards, ms | Of short ones | Reads in the flood's test: at capacity; in the flood |
+|---|---|---|---|
+| 200 ms; wholly | 243 to 461 | 179 to 407 | 19; 26 |
+| 30 ms; wholly | 175 to 193 | 85 to 147 | |
+| **30 ms; a quarter** | 136 to 156 | 76 to 100 | 22 to 23; 26 to 27 |
+| 10 ms; a quarter | 128 to 166 | 69 to 97 | 22 to 23; 26 to 27 |
+
 ## A fault in the cache
 
 `evict` looked at an extent's pins twice. Pins fall with no lock, so a reader that let go between the two looks made it report a hole that the file still listed. A later reader then panicked, or was given other bytes

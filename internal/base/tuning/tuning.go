@@ -55,8 +55,9 @@ const (
 	HelpAfter = 20 * time.Millisecond
 	// HelpFor is how long they go on once that queue has gone. Each return to the holders costs a new queue.
 	HelpFor = 10 * time.Second
-	// CacheCost is what it is worth to read a series where it is cached, and not from another node's disk.
-	CacheCost = 200 * time.Millisecond
+	// CacheCost is what it is worth to read a series where it is cached, and not from another node's disk. That is while
+	// disks have long queues. With none it is LeastCacheCost.
+	CacheCost, LeastCacheCost = 200 * time.Millisecond, 30 * time.Millisecond
 )
 
 // Admission.

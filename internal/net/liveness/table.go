@@ -74,16 +74,17 @@ type Table struct {
 	rt   sched.Runtime
 	born time.Duration
 
-	mu       locks.Mutex[Table]
-	peers    map[cluster.NodeID]*peer
-	known    []*peer // the same, in a fixed order
-	surveyed time.Duration
-	farthest horizon
-	own      ownDelay
-	transit  spread        // of the time that messages spend on their way
-	delay    spread        // of the part of transit that is not distance
-	usual    holdUp        // of all nodes' answers
-	backlog  time.Duration // a moving mean of what calls' replies report
+	mu          locks.Mutex[Table]
+	peers       map[cluster.NodeID]*peer
+	known       []*peer // the same, in a fixed order
+	surveyed    time.Duration
+	farthest    horizon
+	own         ownDelay
+	transit     spread        // of the time that messages spend on their way
+	delay       spread        // of the part of transit that is not distance
+	usual       holdUp        // of all nodes' answers
+	backlog     time.Duration // a moving mean of what calls' replies report
+	diskBacklog time.Duration // the part of that for disks
 }
 
 const longAgo = time.Duration(math.MinInt64 / 2)
@@ -340,6 +341,7 @@ func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, l
 	p.load, p.reported = load, now
 	if took > 0 { // pings go mostly to the busiest
 		t.backlog += (t.PerCore(load.Work) + load.Disk - t.backlog) / 64
+		t.diskBacklog += (load.Disk - t.diskBacklog) / 64
 	}
 	// A ping that comes back after its node was taken for down counts too. Otherwise, once all pings are that late,
 	// none would ever teach patience, and the cluster would go on working around nodes that are only busy.
@@ -369,6 +371,13 @@ func (t *Table) Backlog() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.backlog
+}
+
+// DiskBacklog returns the part of Backlog that is for disks.
+func (t *Table) DiskBacklog() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.diskBacklog
 }
 
 // Lag returns about the longest that a call to a healthy node now spends on its way. It grows on busy machines.

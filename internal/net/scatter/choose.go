@@ -57,14 +57,15 @@ type Session struct {
 	// Waits has the time of the rounds that have ended. The caller may add its own.
 	Waits chart.Waits
 
-	d        *Dispatcher
-	observer Observer
-	refuser  cluster.NodeID // see round.refusedBy
-	waits    waits          // of its rounds that have ended
-	backlog  time.Duration  // of the cluster, as of the latest Refresh
-	salt     uint64
-	views    []view   // of the nodes that it has met, which in a large cluster are few
-	places   []uint32 // by NodeID: one more than its place in views
+	d           *Dispatcher
+	observer    Observer
+	refuser     cluster.NodeID // see round.refusedBy
+	waits       waits          // of its rounds that have ended
+	backlog     time.Duration  // of the cluster, as of the latest Refresh
+	diskBacklog time.Duration  // likewise
+	salt        uint64
+	views       []view   // of the nodes that it has met, which in a large cluster are few
+	places      []uint32 // by NodeID: one more than its place in views
 }
 
 // NewSession returns a Session. The observer may be nil.
@@ -118,7 +119,7 @@ func (s *Session) view(id cluster.NodeID) *view {
 
 // Refresh makes the Session look at each node afresh. Until the next call, its choices rest on what it then sees.
 func (s *Session) Refresh() {
-	s.backlog = s.d.Peers.Backlog()
+	s.backlog, s.diskBacklog = s.d.Peers.Backlog(), s.d.Peers.DiskBacklog()
 	for i, v := range s.views {
 		s.views[i] = view{used: v.used, failed: v.failed}
 	}
@@ -191,13 +192,30 @@ func (s *Session) ownerBut(at *Sites, without cluster.NodeID) cluster.NodeID {
 	return owner
 }
 
+// cacheCost returns what it is worth to read some data where it may be cached. While the disks have no queues, a miss
+// costs only a little CPU time.
+func (s *Session) cacheCost(at *Sites) time.Duration {
+	if at.Remote {
+		return tuning.CacheCost
+	}
+	least := tuning.CacheCost // of its own disks, since the cluster's backlog lags
+	for _, id := range at.NearNodes() {
+		least = min(least, s.view(id).DiskWait)
+	}
+	return min(tuning.CacheCost, tuning.LeastCacheCost+8*max(s.diskBacklog, least))
+}
+
 // loyalty returns how much busier than its deputy an owner may be before the deputy reads some data.
 //
 // The deputy has to read from disk what the owner may have cached. If work followed each passing queue, load would make
-// work dearer, and so the queues longer. So loyalty grows with the queues of the whole cluster. It also differs from key
-// to key, so that a busy owner always sheds the same few, and those get cached at their deputies.
-func (s *Session) loyalty(key uint64) time.Duration {
-	return 2*s.backlog + tuning.CacheCost/10 + time.Duration(mix(key, 0)%uint64(tuning.CacheCost/2))
+// work dearer, and so the queues longer. So loyalty grows with the queues of the whole cluster, and most with those for
+// disks. It also differs from key to key, so that a busy owner always sheds the same few, and those get cached at their deputies.
+func (s *Session) loyalty(at *Sites) time.Duration {
+	cost, backlog := s.cacheCost(at), s.backlog
+	if !at.Remote {
+		backlog = s.diskBacklog + (s.backlog-s.diskBacklog)/4
+	}
+	return 2*backlog + cost/10 + time.Duration(mix(at.Key, 0)%uint64(cost/2))
 }
 
 // mix is the finalizer of SplitMix64.
@@ -256,9 +274,9 @@ func (s *Session) choose(t *Task, r reach) int {
 		price += time.Duration(mix(s.salt, id) >> 53) // a microsecond or two, to break ties
 		switch id {
 		case owner:
-			price -= tuning.CacheCost + s.loyalty(t.Key)
+			price -= s.cacheCost(t.Sites) + s.loyalty(t.Sites)
 		case deputy:
-			price -= tuning.CacheCost
+			price -= s.cacheCost(t.Sites)
 		}
 		if v.abroad(t.Sites) {
 			price += tuning.DomainCost

@@ -15,6 +15,7 @@ import (
 type disks struct {
 	p       *sim.Process
 	backlog [6]time.Duration
+	cores   [6]time.Duration // their backlog
 	heldUp  [6]time.Duration // on the way, which the node does not notice
 	sent    [6]int
 }
@@ -22,7 +23,7 @@ type disks struct {
 func (d *disks) Withdraw(int32) bool { return false }
 
 func (d *disks) load(id cluster.NodeID) liveness.Load {
-	return liveness.Load{Disk: d.backlog[id], Cold: true}
+	return liveness.Load{Work: d.cores[id], Disk: d.backlog[id], Cold: true}
 }
 
 func (d *disks) Request(id cluster.NodeID, tasks []int32) func(context.Context) (*Reply, error) {
@@ -63,6 +64,11 @@ func TestColdSeriesKeepToTheirOwners(t *testing.T) {
 		if min(idle[2], idle[3], idle[4]) < 10 {
 			w.Failf("the series are not spread: %v", idle)
 		}
+		d.cores[2], d.cores[3] = 60*ms, 60*ms
+		if sent, _ := read(0, 0, 0); sent[4] < 60 {
+			w.Failf("with idle disks, and two nodes short of cores: %v", sent)
+		}
+		d.cores = [6]time.Duration{}
 		if sent, _ := read(150*ms, 0, 0); sent[2] > 0 {
 			w.Failf("with one busy beside idle ones: %v", sent)
 		}
