@@ -27,3 +27,4 @@ named=(./internal/storage/state -run ANewSeriesLeaves)
 mutant rows-named-version storage/state/rowlog.go '!sh.codes || ' '' "${named[@]}"
 mutant rows-named-room storage/state/memory.go ' && !l.named' '' "${named[@]}"
 mutant rows-named-step storage/state/rowlog.go 'sh.inStep, sh.hasNames = false, true' 'sh.hasNames = true' "${named[@]}"
+mutant pin-first-seal storage/state/pins.go 'whole := len(a.Only) == 0' 'whole := true' "${rows[@]}"

@@ -188,6 +188,14 @@ func (rs *Rows) Bytes() (bytes int) {
 	return bytes
 }
 
+// Points counts those of all rows.
+func (rs *Rows) Points() (points int) {
+	for i := range rs.list {
+		points += rs.list[i].Points()
+	}
+	return points
+}
+
 // DropThrough takes out the rows that were written by an index, and returns the others.
 // Writer.DropBefore must follow for each head that is not bare.
 func (rs *Rows) DropThrough(index uint64) []Row {

@@ -69,7 +69,7 @@ func (r *replica) patrol(ctx context.Context) {
 		r.scatter.forget()
 		return
 	}
-	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAll)
+	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAsDue)
 	r.start(ctx, &r.compactor, "compact", r.upkeep.Due, func(ctx context.Context) error { r.upkeep.Dispatch(ctx); return nil })
 	r.start(ctx, &r.keeper.chore, "tidy", r.tidyDue, r.tidy)
 	r.start(ctx, &r.shelver.chore, "shelve", r.shelveDue, r.shelve)

@@ -21,8 +21,8 @@ const (
 	// A burst of writes is sealed soon after it ends, as files are cheaper to chart than the head.
 	burstPoints = 16 << 10
 	burstQuiet  = 2 * time.Second
-	// Late points travel with each query that needs them, so they may not pile up. A seal costs every
-	// series a run, so a large group bears more of them.
+	// Late points travel with each query that needs them, so they may not pile up. A seal costs each of
+	// its series a run, so one of only the late devices is preferred, and a large group bears more of them.
 	latePoints     = 96 << 10
 	lateAgedPoints = 4 << 10
 	lateAge        = 5 * time.Second
@@ -37,6 +37,8 @@ type sealer struct {
 	seen      state.Counters
 	changedAt time.Duration
 	headSince time.Duration
+	lateSince time.Duration         // the same, but any seal begins it anew
+	forLate   bool                  // the seal that is due is so only for late points
 	dueSince  time.Duration         // of a seal that queries put off, or zero
 	failure   atomic.Pointer[error] // of the last seal
 }
@@ -63,13 +65,16 @@ func (r *replica) burstEnd() time.Duration {
 
 func (r *replica) sealDue() bool {
 	s, now, stats := &r.sealer, r.svc.Runtime.Now(), r.state.Stats()
-	if s.seen.HeadPoints == 0 || stats.LastSeal != s.seen.LastSeal {
+	if s.seen.HeadPoints == 0 || stats.SealedThrough != s.seen.SealedThrough {
 		s.headSince, s.dueSince = now, 0
 	}
 	if stats.HeadPoints != s.seen.HeadPoints || r.svc.Host.Woken() { // a pause is not the end of a burst
 		s.changedAt = now
 	}
-	s.seen = stats
+	if s.seen.HeadPoints == 0 || stats.LastSeal != s.seen.LastSeal {
+		s.lateSince = now
+	}
+	s.seen, s.forLate = stats, false
 	age := now - s.headSince
 	if stats.HeadPoints > 0 && age >= time.Duration(sooner(int64(r.svc.Tuning.SealAge), r.group)) && !r.putOffSeal(stats) {
 		return true
@@ -81,15 +86,17 @@ func (r *replica) sealDue() bool {
 	if r.floorBehind() {
 		return false
 	}
-	series, late := int64(r.state.SeriesCount()), stats.LatePoints
-	if r.scatter.isScattered() { // a seal then makes a file in each window, and most queries meet only some of the points
-		late, age = late/scatteredWindows, age/scatteredWindows
-	}
-	if r.scatter.wantsSeal() || late >= max(latePoints, 8*series) || late >= max(lateAgedPoints, series) && age >= lateAge {
+	series := int64(r.state.SeriesCount())
+	burstEnded := stats.HeadPoints >= burstPoints && now-s.changedAt >= r.burstEnd() && stats.HeadPoints >= runPoints*series/4
+	if r.scatter.wantsSeal() || (r.headIsLarge(stats) || burstEnded) && !r.putOffSeal(stats) {
 		return true
 	}
-	burstEnded := stats.HeadPoints >= burstPoints && now-s.changedAt >= r.burstEnd() && stats.HeadPoints >= runPoints*series/4
-	return (r.headIsLarge(stats) || burstEnded) && !r.putOffSeal(stats)
+	late, age, scattered := stats.LatePoints, now-s.lateSince, r.scatter.isScattered()
+	if scattered { // a seal then makes a file in each window, and most queries meet only some of the points
+		late, age = late/scatteredWindows, age/scatteredWindows
+	}
+	s.forLate = !scattered && r.svc.Control.Topology().Has(cluster.Version7)
+	return late >= max(latePoints, 8*series) || late >= max(lateAgedPoints, series) && age >= lateAge
 }
 
 // putOffSeal reports whether a seal that is due should wait for a burst of queries. The head must have room for that.
@@ -100,8 +107,13 @@ func (r *replica) putOffSeal(stats state.Counters) bool {
 	return now-s.dueSince < patience && r.headHasRoom(stats.HeadBytes*100/latestSealPercent) && r.svc.Turns.QueriesQueue()
 }
 
-func (r *replica) sealAll(ctx context.Context) error {
-	if err := r.seal(ctx, r.state.Stats().Applied); err != nil {
+// sealAsDue follows sealDue.
+func (r *replica) sealAsDue(ctx context.Context) error {
+	var only []string
+	if r.sealer.forLate {
+		only = r.state.LateDevices()
+	}
+	if err := r.sealDevices(ctx, r.state.Stats().Applied, only); err != nil {
 		return err
 	}
 	r.svc.wake.Notify() // the head may be full again, and there may be files to compact
@@ -110,6 +122,11 @@ func (r *replica) sealAll(ctx context.Context) error {
 
 // seal returns once the points written up to an applied index are in files.
 func (r *replica) seal(ctx context.Context, index uint64) error {
+	return r.sealDevices(ctx, index, nil)
+}
+
+// sealDevices is seal for a state.Seal.Only.
+func (r *replica) sealDevices(ctx context.Context, index uint64, only []string) error {
 	if err := r.sealer.turn.Acquire(ctx, r.svc.Runtime); err != nil {
 		return err
 	}
@@ -118,30 +135,33 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 	if stats.HeadPoints > 0 && stats.SealedThrough >= index {
 		return nil
 	}
-	r.scatter.beginSeal(r.state.SeriesCount())
+	whole := len(only) == 0 || stats.HeadPoints == 0
+	if whole {
+		r.scatter.beginSeal(r.state.SeriesCount())
+	}
 	if stats.HeadPoints == 0 {
 		r.scatter.endSeal()
 		return nil
 	}
-	begin := &state.Begin{Seal: true}
+	begin := &state.Begin{Seal: true, Only: only}
 	result, err := r.runJob(ctx, "seal", begin, func(job uint64, _ []uint32) (state.Entry, error) {
 		add, finish := r.newFiles(ctx, job, begin.Present, space.Seal)
 		// A node's heads fill together. Sealed together, they would leave no core for the writes.
 		if err := r.svc.sealing.Acquire(ctx, r.svc.Runtime); err != nil {
 			return nil, err
 		}
-		err := r.state.EachUnsealed(job, add)
+		err := r.state.EachUnsealed(job, only, add)
 		r.svc.sealing.Release()
 		if err != nil {
 			return nil, err
 		}
 		files, err := finish()
-		return &state.Seal{Job: job, Files: files}, err
+		return &state.Seal{Job: job, Files: files, Only: only}, err
 	})
 	if err == nil && result.Stale {
 		err = cluster.Errorf(cluster.Unavailable, "group %d changed its leader or its retention during a seal", r.group)
 	}
-	if err == nil {
+	if err == nil && whole {
 		r.scatter.endSeal()
 	}
 	r.sealer.failure.Store(&err)

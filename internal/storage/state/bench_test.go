@@ -51,7 +51,7 @@ func BenchmarkHead(b *testing.B) {
 				runtime.ReadMemStats(&memory)
 				b.StartTimer()
 				apply(Encode(&Begin{}, nil))
-				_ = s.EachUnsealed(index, func(Column) error { return nil })
+				_ = s.EachUnsealed(index, nil, func(Column) error { return nil })
 				apply(Encode(&Seal{Job: index}, nil))
 				apply(Encode(&Tidy{Floor: index}, nil))
 			}

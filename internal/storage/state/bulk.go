@@ -23,7 +23,7 @@ func (b *Begin) apply(s *State, _ []byte) *Result {
 		s.lasting = append(s.lasting, LastingJob{s.Applied, uint32(b.Runner)})
 	}
 	if b.Seal {
-		s.sealPlan.Store(newSealPlan(s.Applied))
+		s.sealPlan.Store(newSealPlan(s.Applied, b.Only))
 		s.SealBegun.Notify()
 	}
 	return result

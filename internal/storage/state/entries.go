@@ -91,12 +91,16 @@ type Begin struct {
 	Runner cluster.NodeID
 	// NestedTables lets all files from here on have nested tables in the index.
 	NestedTables bool
+	// Only is that of the Seal which will end the job.
+	Only []string
 }
 
 // Seal replaces the points that were in the head when the job began with files.
 type Seal struct {
 	Job   uint64
 	Files []manifest.Built
+	// Only, unless it is empty, is the devices whose points it takes, each once. It needs cluster.Version7.
+	Only []string
 }
 
 // Bulk adds files whose points were new as of index Checked.

@@ -311,8 +311,8 @@ func (z Bar) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Define)))
 	for za0001 := range z.Define {
 		o, err = z.Define[za0001].MarshalMsg(o)
@@ -325,6 +325,10 @@ func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Seal)
 	o = msgp.AppendUint32(o, uint32(z.Runner))
 	o = msgp.AppendBool(o, z.NestedTables)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Only)))
+	for za0002 := range z.Only {
+		o = msgp.AppendString(o, z.Only[za0002])
+	}
 	return
 }
 
@@ -394,6 +398,27 @@ func (z *Begin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Only")
+			return
+		}
+		if cap(z.Only) >= int(zb0004) {
+			z.Only = (z.Only)[:zb0004]
+		} else {
+			z.Only = make([]string, zb0004)
+		}
+		for za0002 := range z.Only {
+			z.Only[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Only", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -412,7 +437,10 @@ func (z *Begin) Msgsize() (s int) {
 	for za0001 := range z.Define {
 		s += z.Define[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
+	s += msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Only {
+		s += msgp.StringPrefixSize + len(z.Only[za0002])
+	}
 	return
 }
 
@@ -1890,8 +1918,8 @@ func (z *Retain) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
@@ -1900,6 +1928,10 @@ func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Files", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Only)))
+	for za0002 := range z.Only {
+		o = msgp.AppendString(o, z.Only[za0002])
 	}
 	return
 }
@@ -1942,6 +1974,27 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Only")
+			return
+		}
+		if cap(z.Only) >= int(zb0003) {
+			z.Only = (z.Only)[:zb0003]
+		} else {
+			z.Only = make([]string, zb0003)
+		}
+		for za0002 := range z.Only {
+			z.Only[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Only", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1959,6 +2012,10 @@ func (z *Seal) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Only {
+		s += msgp.StringPrefixSize + len(z.Only[za0002])
 	}
 	return
 }

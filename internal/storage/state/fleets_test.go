@@ -137,6 +137,6 @@ func (r *fleetRun) seal() {
 	points := int(r.s.HeadPoints)
 	r.apply(Encode(&Begin{Seal: true}, nil))
 	job := r.s.Applied
-	r.time("columns", points, func() { _ = r.s.EachUnsealed(job, func(Column) error { return nil }) })
+	r.time("columns", points, func() { _ = r.s.EachUnsealed(job, nil, func(Column) error { return nil }) })
 	r.time("drop", points, func() { r.apply(Encode(&Seal{Job: job}, nil)) })
 }

@@ -46,6 +46,9 @@ func (f *file) bytes() int64 {
 
 func (a *Arrivals) bytes() int64 {
 	bytes := cap(a.Data) + 4*cap(a.Series) + 4*cap(a.Ends) + 48*cap(a.Tallies)
+	for _, device := range a.Only {
+		bytes += 16 + len(device)
+	}
 	for _, t := range a.Tallies {
 		bytes += 4*cap(t.Series) + cap(t.Tally)
 	}

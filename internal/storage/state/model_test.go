@@ -302,18 +302,38 @@ func (w *world) bulk() {
 }
 
 func (w *world) seal() {
-	w.apply(&Begin{Seal: w.index%4 > 0}, nil)
+	var only []string
+	if w.index%3 == 0 && !w.oldRelease {
+		only = []string{w.series()[int(w.index/3)%len(w.series())].Device}
+	}
+	w.apply(&Begin{Seal: w.index%4 > 0, Only: only}, nil)
 	job := w.index
 	w.later(func() {
 		w.s.PlanSeal()
 		var columns []Column
-		_ = w.s.EachUnsealed(job, func(c Column) error {
+		_ = w.s.EachUnsealed(job, only, func(c Column) error {
 			columns = append(columns, Column{Series: c.Series, T: slices.Clone(c.T), V: slices.Clone(c.V)})
 			return nil
 		})
 		files := w.build(job, columns)
-		w.later(func() { w.apply(&Seal{Job: job, Files: files}, nil) })
+		w.later(func() {
+			w.apply(&Seal{Job: job, Files: files, Only: only}, nil)
+			w.checkHeadCounters()
+		})
 	})
+}
+
+func (w *world) checkHeadCounters() {
+	points, bytes, all := 0, w.s.strings.inHeads.bytes(), head.WrittenBy(math.MaxUint64)
+	for _, r := range w.s.index.series {
+		points, bytes = points+len(all.Of(&r.head).T), bytes+int64(len(r.head.Own()))
+		if ro := r.endsRoster(); ro != nil {
+			bytes += int64(ro.rows.Bytes())
+		}
+	}
+	if int64(points) != w.s.HeadPoints || bytes != w.s.HeadBytes {
+		w.t.Fatalf("the heads have %d points in %d bytes, and count %d in %d", points, bytes, w.s.HeadPoints, w.s.HeadBytes)
+	}
 }
 
 // compact merges any of a span's files, as a release may choose them as it likes.

@@ -40,14 +40,22 @@ func (s *State) raiseFloor(t *Tidy) {
 }
 
 // sealsOf returns the Seal entries that took points which were in the head at an index: one that was under way
-// then, and the first that began after it.
+// then, and for each device the first that began after it.
 func (s *State) sealsOf(index uint64) (seals []uint64) {
+	emptied := map[string]bool{}
 	for _, a := range s.manifest.arrivals {
-		if a.Sealed > index {
+		whole := len(a.Only) == 0
+		if a.Sealed > index && (whole || slices.ContainsFunc(a.Only, func(device string) bool { return !emptied[device] })) {
 			seals = append(seals, a.Sealed)
 		}
-		if a.Job >= index {
+		if a.Job < index {
+			continue
+		}
+		if whole {
 			break
+		}
+		for _, device := range a.Only {
+			emptied[device] = true
 		}
 	}
 	return seals

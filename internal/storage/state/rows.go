@@ -63,7 +63,7 @@ func (s *State) countRow(d *device, row *head.Row, points int) {
 	if middle := first>>1 + last>>1; s.sealedSpan(d.series[0], middle, middle).meets(middle, middle) {
 		free := min(points, freeLatePoints*len(d.series)-d.roster.late)
 		d.roster.late += free
-		s.LatePoints += int64(points - free)
+		s.noteLate(d, points-free)
 	}
 }
 
@@ -121,7 +121,7 @@ func (s *State) dissolveRows(d *device) {
 		return
 	}
 	if plan := s.sealPlan.Load(); plan != nil && !d.roster.rows.Empty() {
-		s.sealPlan.Store(newSealPlan(plan.job))
+		s.sealPlan.Store(newSealPlan(plan.job, plan.only))
 	}
 	for _, r := range d.series {
 		s.HeadBytes += int64(s.heads.Leave(&r.head))

@@ -117,7 +117,7 @@ func TestSealedRowsKeepTheirIndexesWhenASeriesIsForgotten(t *testing.T) {
 	s.commit(s.logged(t, rowPart(1, series.Float, 1)))
 	s.apply(&Begin{Seal: true}, nil)
 	var columns []Column
-	_ = s.EachUnsealed(s.Applied, func(c Column) error {
+	_ = s.EachUnsealed(s.Applied, nil, func(c Column) error {
 		columns = append(columns, Column{Series: c.Series, T: slices.Clone(c.T), V: slices.Clone(c.V)})
 		return nil
 	})

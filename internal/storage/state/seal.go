@@ -6,24 +6,67 @@ import (
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
-// EachUnsealed calls f, series by series, with the points that a seal job must put in files. They are valid
-// until f returns. It holds no lock while f runs: an entry that drops points makes this job's own Seal stale.
-func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
-	unsealed := head.WrittenBy(job)
-	for id := uint32(0); ; id++ {
-		s.mu.RLock()
-		rest := s.index.from(id)
-		for len(rest) > 0 && rest[0].head.Empty() {
-			rest = rest[1:]
-		}
+// sealWalk goes through the series of a seal, by their IDs. The lock may be let go between its steps: a series that
+// comes or goes meanwhile has none of the job's points.
+type sealWalk struct {
+	only []string // as in Seal
+	ids  []uint32 // of those devices' series; nil before the first step
+	from uint32
+}
+
+// next returns nil at the end.
+func (w *sealWalk) next(x *index) *record {
+	if len(w.only) == 0 {
+		rest := x.from(w.from)
 		if len(rest) == 0 {
+			return nil
+		}
+		w.from = rest[0].id + 1
+		return rest[0]
+	}
+	if w.ids == nil {
+		w.ids = x.idsOn(w.only)
+	}
+	for len(w.ids) > 0 {
+		r := x.byID(w.ids[0])
+		if w.ids = w.ids[1:]; r != nil {
+			return r
+		}
+	}
+	return nil
+}
+
+// idsOn returns those of some devices' series, ascending, and never nil.
+func (x *index) idsOn(devices []string) []uint32 {
+	ids := []uint32{}
+	for _, key := range devices {
+		if d := x.devices[key]; d != nil {
+			for _, r := range d.series {
+				ids = append(ids, r.id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// EachUnsealed calls f, series by series, with the points that a seal job must put in files. They are valid
+// until f returns. only is as in Seal. It holds no lock while f runs: an entry that drops points makes this job's own Seal stale.
+func (s *State) EachUnsealed(job uint64, only []string, f func(Column) error) error {
+	unsealed, walk := head.WrittenBy(job), sealWalk{only: only}
+	for {
+		s.mu.RLock()
+		r := walk.next(&s.index)
+		for r != nil && r.head.Empty() {
+			r = walk.next(&s.index)
+		}
+		if r == nil {
 			s.mu.RUnlock()
 			return nil
 		}
-		id = rest[0].id
-		unsealed.Of(&rest[0].head)
-		col := Column{Series: id, T: unsealed.T, V: unsealed.V}
-		err := s.strings.inHeads.spell(&col, rest[0])
+		unsealed.Of(&r.head)
+		col := Column{Series: r.id, T: unsealed.T, V: unsealed.V}
+		err := s.strings.inHeads.spell(&col, r)
 		s.mu.RUnlock()
 		if err != nil {
 			return err
@@ -46,8 +89,8 @@ func (e *Seal) prepare(s *State) {
 	if e.stale(s) {
 		return
 	}
-	if p := s.sealPlan.Load(); p == nil || p.job != e.Job {
-		s.sealPlan.Store(newSealPlan(e.Job))
+	if p := s.sealPlan.Load(); p == nil || p.job != e.Job || !slices.Equal(p.only, e.Only) {
+		s.sealPlan.Store(newSealPlan(e.Job, e.Only))
 	}
 	for s.PlanSeal() {
 		s.progress.Add(1)
@@ -62,10 +105,15 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 	}
 	// The files hold exactly the points of index e.Job, so they count from there.
 	s.addFiles(e.Files, Lifetime{From: e.Job, Added: s.Applied, Sealed: s.Applied})
-	s.LastSeal, s.SealedThrough = s.Applied, e.Job
-	s.HeadPoints, s.HeadBytes, s.LatePoints = 0, s.strings.inHeads.bytes(), 0
-	previous := new(head.Head)
-	for r := range s.eachSeries {
+	if s.LastSeal = s.Applied; len(e.Only) == 0 {
+		s.SealedThrough = e.Job
+		s.HeadPoints, s.HeadBytes, s.LatePoints, s.late = 0, s.strings.inHeads.bytes(), 0, nil
+	} else {
+		s.uncount(e.Only)
+	}
+	previous, walk := new(head.Head), sealWalk{only: e.Only}
+	for r := walk.next(&s.index); r != nil; r = walk.next(&s.index) {
+		s.progress.Add(1)
 		h := &r.head
 		if h.LeadsRows() {
 			s.dropRows(r.device, e.Job)
@@ -81,7 +129,55 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 		h.EachOwnTimes(&s.t, func(t []int64) { s.countInHead(r, t) })
 	}
 	s.sortStrings()
-	plan.arrivals.Sealed = s.Applied
+	plan.arrivals.Sealed, plan.arrivals.Only = s.Applied, e.Only
 	s.manifest.addArrivals(plan.arrivals)
 	return &Result{}
+}
+
+// uncount takes the points of some devices out of the head's counters.
+func (s *State) uncount(devices []string) {
+	for _, key := range devices {
+		d := s.index.devices[key]
+		if d == nil {
+			continue
+		}
+		s.LatePoints = max(0, s.LatePoints-s.late[d])
+		delete(s.late, d)
+		if d.roster != nil {
+			s.HeadPoints -= int64(d.roster.rows.Points())
+			s.HeadBytes -= int64(d.roster.rows.Bytes())
+		}
+		for _, r := range d.series {
+			s.HeadBytes -= int64(len(r.head.Own()))
+			r.head.EachOwnTimes(&s.t, func(t []int64) { s.HeadPoints -= int64(len(t)) })
+		}
+	}
+}
+
+func (s *State) noteLate(d *device, points int) {
+	if points == 0 {
+		return
+	}
+	if s.late == nil {
+		s.late = map[*device]int64{}
+	}
+	s.LatePoints, s.late[d] = s.LatePoints+int64(points), s.late[d]+int64(points)
+}
+
+// LateDevices returns a Seal.Only for those with late points. It is nil if they have over an eighth of the series, or if
+// this replica does not know where most of those points are.
+func (s *State) LateDevices() (only []string) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	points, count := int64(0), 0
+	for d, late := range s.late {
+		if s.index.devices[d.key] == d {
+			only, points, count = append(only, d.key), points+late, count+len(d.series)
+		}
+	}
+	if 8*count > len(s.index.series) || 2*points < s.LatePoints {
+		return nil
+	}
+	slices.Sort(only)
+	return only
 }

@@ -17,12 +17,13 @@ const seriesPerStep = 256
 // fragments that a job seals without making it stale. So each replica walks them while the leader builds the files,
 // and the Seal holds up the group's log only for what is left. The plan is the same whenever its steps are taken.
 type sealPlan struct {
-	job uint64
+	job  uint64
+	only []string // as in Seal
 
 	mu       locks.Mutex[sealPlan]
 	arrivals *Arrivals
 	cuts     []headCut // by series
-	next     uint32    // the first series that has not been walked
+	left     sealWalk
 	done     bool
 	cutter   *head.Cutter
 	tallied  map[*device]bool
@@ -35,8 +36,8 @@ type headCut struct {
 	at     head.Place
 }
 
-func newSealPlan(job uint64) *sealPlan {
-	return &sealPlan{job: job, arrivals: &Arrivals{Job: job}, cutter: head.NewCutter(job), tallied: map[*device]bool{}}
+func newSealPlan(job uint64, only []string) *sealPlan {
+	return &sealPlan{job: job, only: only, left: sealWalk{only: only}, arrivals: &Arrivals{Job: job}, cutter: head.NewCutter(job), tallied: map[*device]bool{}}
 }
 
 // SealUnplanned reports whether PlanSeal has work.
@@ -63,12 +64,13 @@ func (s *State) PlanSeal() (more bool) {
 	if p.done {
 		return false
 	}
-	rest := s.index.from(p.next)
-	for _, r := range rest[:min(len(rest), seriesPerStep)] {
+	for range seriesPerStep {
+		r := p.left.next(&s.index)
+		if p.done = r == nil; p.done {
+			break
+		}
 		p.add(r)
-		p.next = r.id + 1
 	}
-	p.done = len(rest) <= seriesPerStep
 	if p.done {
 		p.arrivals.Data = slices.Clone(p.arrivals.Data) // without spare room
 	}

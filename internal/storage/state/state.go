@@ -78,6 +78,8 @@ type State struct {
 
 	audited audit.Record
 
+	late map[*device]int64 // where the LatePoints are; a restored replica knows only the newer ones
+
 	heads head.Writer
 	scratch
 }
@@ -100,6 +102,7 @@ func (s *State) reset() {
 	s.transfers, s.strings, s.watches = transfers{}, unsealedStrings{}, watches{}
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
+	s.late = nil
 	s.audited.Forget()
 	s.restores++
 }

@@ -159,6 +159,7 @@ type Arrivals struct {
 	Ends        []uint32 // where each series' part of Data ends
 	Data        []byte
 	Tallies     []Tallied // by their first series; they stand in for the lists of those that they name
+	Only        []string  // as in Seal
 }
 
 // Tallied is a device all of whose points in a seal were in rows.

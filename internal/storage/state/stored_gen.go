@@ -73,8 +73,8 @@ func (z Adoption) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Arrivals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendUint64(o, z.Sealed)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
@@ -95,6 +95,10 @@ func (z *Arrivals) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint32(o, z.Tallies[za0003].Series[za0004])
 		}
 		o = msgp.AppendBytes(o, z.Tallies[za0003].Tally)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Only)))
+	for za0005 := range z.Only {
+		o = msgp.AppendString(o, z.Only[za0005])
 	}
 	return
 }
@@ -234,6 +238,27 @@ func (z *Arrivals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Only")
+			return
+		}
+		if cap(z.Only) >= int(zb0007) {
+			z.Only = (z.Only)[:zb0007]
+		} else {
+			z.Only = make([]string, zb0007)
+		}
+		for za0005 := range z.Only {
+			z.Only[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Only", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -251,6 +276,10 @@ func (z *Arrivals) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Series) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Ends) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize
 	for za0003 := range z.Tallies {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Tallies[za0003].Series) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Tallies[za0003].Tally)
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Only {
+		s += msgp.StringPrefixSize + len(z.Only[za0005])
 	}
 	return
 }

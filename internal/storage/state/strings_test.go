@@ -34,7 +34,7 @@ func (r replayed) writeText(from int64, all ...string) *Receipt {
 func (r replayed) sealText() (all []string) {
 	r.do(&Begin{Seal: true}, nil)
 	seal := &Seal{Job: r.Applied}
-	err := r.EachUnsealed(seal.Job, func(c Column) error {
+	err := r.EachUnsealed(seal.Job, nil, func(c Column) error {
 		run := manifest.RunInfo{Series: c.Series, Count: uint32(len(c.T)), First: c.T[0], Last: c.T[len(c.T)-1]}
 		all, seal.Files = append(all, c.Strings...), append(seal.Files, manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: seal.Job}}, Runs: []manifest.RunInfo{run}})
 		return nil

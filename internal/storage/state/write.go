@@ -275,7 +275,7 @@ func (s *State) countLate(r *record, t []int64) {
 	late := max(to-from, 0)
 	free := min(late, freeLatePoints-int(r.late))
 	r.late += uint8(free)
-	s.LatePoints += int64(late - free)
+	s.noteLate(r.device, late-free)
 }
 
 // define returns the record of a series, which it adds if need be.
