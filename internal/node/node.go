@@ -179,7 +179,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	endpoint := wire.NewEndpoint(cfg.Runtime, cfg.Net)
 	n.Background = pace.New(cfg.Runtime, func() bool { return endpoint.Load().Work > 0 }, cfg.Metrics) // with queries that wait for the disk
-	n.Background.Served = endpoint.ServedWithin
+	n.Background.Served, n.Background.Yield = endpoint.ServedWithin, n.Turns.Yield
 	peers := liveness.New(liveness.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Cores: cfg.Cores, Load: endpoint.Load,
 		Disk: func() time.Duration {

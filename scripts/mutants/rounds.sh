@@ -12,3 +12,5 @@ mutant checkpoint-with-heads replication/consensus/checkpoint.go 'g.sinceBytes-b
 mutant checkpoint-before-heir replication/consensus/checkpoint.go 'r.leader != 0 && r.earns' 'r.earns' ./internal/sim/promises -run SlowHeirIsNotDeposed
 mutant tick-crowds-queries replication/control/tick.go 'weight*share)' 'share)' ./internal/sim/overload -run KeepsMoreOfItsCoresIdle
 mutant tick-longest-for-queries replication/control/tick.go 'most := QueriedTick' 'most := LongestTick' ./internal/sim/overload -run KeepsMoreOfItsCoresIdle
+mutant backfill-takes-cores gateway/write/line.go 'case yields:' 'case yields && false:' ./internal/sim/overload -run OnlyABackfillGivesWay
+mutant late-seals-all storage/home/seal.go 'if r.sealer.forLate {' 'if false {' ./internal/sim/overload -run SealOnlyTheirDevices

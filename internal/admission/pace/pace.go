@@ -65,6 +65,8 @@ type Budget struct {
 	// Served, if set before the first step, reports whether a query was answered so lately. A backup's steps are too
 	// few to meet short queries at work.
 	Served func(within time.Duration) bool
+	// Yield, if set before the first step, pauses a Stepper while queries queue: see gate.Cores.Yield.
+	Yield func(context.Context) error
 
 	rt    sched.Runtime
 	busy  func() bool
@@ -114,6 +116,9 @@ func (b *Budget) Stepper(ctx context.Context, kind Kind) func() error {
 	began := b.rt.Now()
 	return func() error {
 		err := b.Spend(ctx, kind, Step{Core: b.rt.Now() - began})
+		if err == nil && b.Yield != nil {
+			err = b.Yield(ctx)
+		}
 		began = b.rt.Now()
 		return cmp.Or(err, ctx.Err())
 	}

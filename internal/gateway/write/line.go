@@ -27,6 +27,8 @@ const (
 	CloseGrace = 100 * time.Millisecond
 	// In an outage, a write that has been under way for stuckAfter waits for what is lost.
 	stuckAfter = 150 * time.Millisecond
+	// A write whose points are all backfillAge old waits for up to backfillYield while queries queue for the node's cores.
+	backfillAge, backfillYield = 10 * time.Minute, time.Second
 	// sizes is how many sizes of post have their own lanes.
 	sizes = 3
 )
@@ -168,18 +170,32 @@ func (l *Line) Brims() bool { return l.failing.Load() > l.keeper.most }
 
 // Add takes a post, and does not wait.
 func (l *Line) Add(p *Post) {
-	p.slow = l.way.Load().looksSlow(p)
+	way := l.way.Load()
+	p.slow = way.looksSlow(p)
+	yields := p.endsBefore(l.rt.Wall().Add(-backfillAge).UnixNano()) && way.Turns.QueriesQueue()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.posts, l.bytes = l.posts+1, l.bytes+p.memory()
 	switch {
 	case p.Unchecked != nil:
 		l.fail(p, p.Unchecked.Err)
-	case l.makeRoom(p):
-		l.enter(p, l.rt.Now())
-	default:
+	case !l.makeRoom(p):
 		l.fail(p, ErrOverloaded)
+	case yields:
+		l.rt.Go(func() { l.enterAfterQueries(p, way.Turns) })
+	default:
+		l.enter(p, l.rt.Now())
 	}
+}
+
+// enterAfterQueries is for a backfill, whose senders go as fast as they are answered, and so would take any cores that they can get.
+func (l *Line) enterAfterQueries(p *Post, turns *gate.Cores) {
+	ctx, cancel := l.rt.WithTimeout(context.Background(), backfillYield)
+	defer cancel()
+	_ = turns.Yield(ctx) // it goes either way
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.enter(p, l.rt.Now())
 }
 
 // makeRoom reports whether a new post has its memory. It may take that of a client with more posts waiting than its own.

@@ -61,8 +61,8 @@ type pacing struct {
 // Tick returns how far apart the moments are at which gateways send the writes that are in no hurry. It takes no lock.
 func (c *Client) Tick() time.Duration { return tickOf(c.pacing.nanos.Load()) }
 
-// IsTickShort reports whether the cluster has cores to spare for short waits. It then does not pause to share a sync.
-func (c *Client) IsTickShort() bool { return c.Tick() <= LongestTick/4 && !c.Topology().IsLarge() }
+// IsTickShort reports whether the cluster has the cores for short waits. It then does not pause to share a sync.
+func (c *Client) IsTickShort() bool { return c.Tick() < LongestTick && !c.Topology().IsLarge() }
 
 // neededTick is the longest on a node that cannot tell how busy it is.
 func (c *Client) neededTick() time.Duration {
