@@ -27,7 +27,7 @@ const (
 	CloseGrace = 100 * time.Millisecond
 	// In an outage, a write that has been under way for stuckAfter waits for what is lost.
 	stuckAfter = 150 * time.Millisecond
-	// A write whose points are all backfillAge old waits for up to backfillYield while queries queue for the node's cores.
+	// A write of over smallPoints that are all backfillAge old waits for up to backfillYield while queries queue for the node's cores.
 	backfillAge, backfillYield = 10 * time.Minute, time.Second
 	// sizes is how many sizes of post have their own lanes.
 	sizes = 3
@@ -172,7 +172,7 @@ func (l *Line) Brims() bool { return l.failing.Load() > l.keeper.most }
 func (l *Line) Add(p *Post) {
 	way := l.way.Load()
 	p.slow = way.looksSlow(p)
-	yields := p.endsBefore(l.rt.Wall().Add(-backfillAge).UnixNano()) && way.Turns.QueriesQueue()
+	yields := p.Points > smallPoints && p.endsBefore(l.rt.Wall().Add(-backfillAge).UnixNano()) && way.Turns.QueriesQueue()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.posts, l.bytes = l.posts+1, l.bytes+p.memory()

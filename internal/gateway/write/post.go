@@ -111,12 +111,12 @@ type Post struct {
 	keptSlow bool
 }
 
-// endsBefore reports whether it has points, and all seem earlier than a time.
+// endsBefore reports whether all its points seem earlier than a time.
 func (p *Post) endsBefore(t int64) bool {
 	if p.Builder != nil {
 		return p.Builder.Points() > 0 && p.Builder.Latest(0) < t
 	}
-	return p.Points > 0 && p.Last < t
+	return p.Last < t
 }
 
 // memory is what the post holds until it is answered, also once it has been parsed.

@@ -26,14 +26,14 @@ func TestOnlyABackfillGivesWayToQueriesThatQueue(t *testing.T) {
 		return simulateOn(seed, 3, 6, func(r *rig) {
 			r.gateways = r.gateways[:1]
 			p := r.gateways[0].Process
-			write := func(device int, age time.Duration) time.Duration {
-				o := r.do(linesOf(device, p.Wall().Add(-age), 1))
+			write := func(device int, age time.Duration, lines int) time.Duration {
+				o := r.do(linesOf(device, p.Wall().Add(-age), lines))
 				if o.status >= 300 {
 					r.World.Failf("%d %s", o.status, o.text)
 				}
 				return o.took
 			}
-			idle := write(1, time.Hour)
+			idle := write(1, time.Hour, 200)
 			for range 3 {
 				p.Go(func() {
 					for {
@@ -46,8 +46,9 @@ func TestOnlyABackfillGivesWayToQueriesThatQueue(t *testing.T) {
 			}
 			r.Sleep(100 * time.Millisecond)
 			const prompt = 300 * time.Millisecond
-			if behind, old := write(2, time.Minute), write(3, time.Hour); idle > prompt || behind > prompt || old < 3*prompt || old > time.Second+prompt {
-				r.World.Failf("a backfill took %v, and %v beside queries; a post that is a minute behind took %v", idle, old, behind)
+			behind, stray, old := write(2, 5*time.Minute, 200), write(3, time.Hour, 1), write(4, time.Hour, 200)
+			if max(idle, behind, stray) > prompt || old < 3*prompt || old > time.Second+prompt {
+				r.World.Failf("a backfill took %v, and %v beside queries; a post that is behind took %v, and one old line %v", idle, old, behind, stray)
 			}
 		})
 	})
