@@ -14,3 +14,4 @@ mutant tick-crowds-queries replication/control/tick.go 'weight*share)' 'share)' 
 mutant tick-longest-for-queries replication/control/tick.go 'most := QueriedTick' 'most := LongestTick' ./internal/sim/overload -run KeepsMoreOfItsCoresIdle
 mutant backfill-takes-cores gateway/write/line.go 'case yields:' 'case yields && false:' ./internal/sim/overload -run OnlyABackfillGivesWay
 mutant late-seals-all storage/home/seal.go 'if r.sealer.forLate {' 'if false {' ./internal/sim/overload -run SealOnlyTheirDevices
+mutant tick-below-a-trip replication/control/tick.go 'tick < LongestTick/4 &&' 'false &&' ./internal/sim/overload -run NoShorterThanSlowSyncs

@@ -95,9 +95,9 @@ func (c *pacer) end(p *Post, stored bool, now time.Duration) {
 	}
 }
 
-// travelFor returns a Trip's Travel. After the longest tick the cores are busy, and parts that are late share the next step.
+// travelFor returns a Trip's Travel. After a long tick the cores are busy, and parts that are late share the next step.
 func travelFor(from *platform, every time.Duration) time.Duration {
-	if !from.ticks || every >= tick {
+	if !from.ticks || every > longestStep {
 		return 0
 	}
 	return max(every/8, shortestTravel)
@@ -108,11 +108,8 @@ func travelFor(from *platform, every time.Duration) time.Duration {
 // A round of the logs costs as much as some ten thousand points. So hurried posts share rounds too, if the cores have enough
 // other work for that long.
 func (l *Line) stepFor(from *platform, every time.Duration) (step time.Duration) {
-	switch {
-	case from.ticks && every < tick:
-		return every
-	case from.ticks:
-		return longestStep
+	if from.ticks {
+		return min(every, longestStep)
 	}
 	work := time.Duration(l.lanes[0].awayWork) * pointCost / time.Duration(l.cores)
 	for next := shortestStep; next <= min(work, longestStep); next *= 2 {

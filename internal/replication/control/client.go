@@ -192,7 +192,9 @@ func (c *Client) CoverTick(ctx context.Context, positions []cluster.Position) {
 	if positions = uncovered(c.KnownCut(), [][]cluster.Position{positions}); len(positions) > 0 {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		began := c.cfg.Runtime.Now()
 		_, _ = c.ask(route.WhenLeaderless(ctx, cancel), methodPropose, request{Command: command{Cover: positions}, OnTick: true})
+		c.pacing.noteCover(c.cfg.Runtime.Now() - began)
 	}
 }
 

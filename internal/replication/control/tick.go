@@ -50,6 +50,7 @@ func tickOf(nanos int64) time.Duration {
 // pacing is the tick as a node knows it, and the one that it needs.
 type pacing struct {
 	nanos atomic.Int64 // as the leader last said
+	cover atomic.Int64 // about the median time of a cover on a tick
 
 	mu          locks.Mutex[pacing]
 	needed      time.Duration
@@ -58,11 +59,30 @@ type pacing struct {
 	askedAt     time.Duration // when a need last went with a request
 }
 
+// noteCover moves the median a step towards a time. Two that race may count as one.
+func (p *pacing) noteCover(took time.Duration) {
+	median := p.cover.Load()
+	step := max(median/32, int64(10*time.Microsecond))
+	if int64(took) < median {
+		step = -step
+	}
+	p.cover.Store(min(median+step, int64(LongestTick/4)))
+}
+
+// shortestUseful returns the tick below which more rounds save posts little. They take two or three times as long as their cover anyway.
+func (p *pacing) shortestUseful() time.Duration {
+	tick := ShortestTick
+	for tick < LongestTick/4 && tick < time.Duration(p.cover.Load()) {
+		tick *= 2
+	}
+	return tick
+}
+
 // Tick returns how far apart the moments are at which gateways send the writes that are in no hurry. It takes no lock.
 func (c *Client) Tick() time.Duration { return tickOf(c.pacing.nanos.Load()) }
 
-// IsTickShort reports whether the cluster has the cores for short waits. It then does not pause to share a sync.
-func (c *Client) IsTickShort() bool { return c.Tick() < LongestTick && !c.Topology().IsLarge() }
+// IsTickShort reports whether the cluster has cores to spare for short waits. It then does not pause to share a sync.
+func (c *Client) IsTickShort() bool { return c.Tick() <= LongestTick/4 && !c.Topology().IsLarge() }
 
 // neededTick is the longest on a node that cannot tell how busy it is.
 func (c *Client) neededTick() time.Duration {
@@ -96,7 +116,7 @@ func (c *Client) tickForUse(weight float64, most time.Duration) time.Duration {
 		p.needed = LongestTick
 	} else if watched {
 		share := float64(used-p.used) / float64(now-p.since) / float64(c.cfg.Cores)
-		p.needed = tickFor(p.needed, p.at, weight*share)
+		p.needed = max(tickFor(p.needed, p.at, weight*share), p.shortestUseful())
 	}
 	p.needed = min(p.needed, most)
 	p.at, p.since, p.used = max(tick, p.needed), now, used // the leader may be slow to say that it has granted the need

@@ -120,3 +120,14 @@ func TestANodeThatServesQueriesKeepsMoreOfItsCoresIdle(t *testing.T) {
 		})
 	})
 }
+
+func TestTheTickIsNoShorterThanSlowSyncsMakeUseful(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 6, func(r *rig) {
+			slowSyncs(r.Machines, 20*time.Millisecond)
+			r.offer(10*time.Second, r.livePosts(1000))
+			r.Must(r.wantTick(control.LongestTick / 4))
+		})
+	})
+}

@@ -1,6 +1,10 @@
 package head
 
-import "math"
+import (
+	"bytes"
+	"math"
+	"slices"
+)
 
 // Place is where some of a head's fragments end. The zero Place is its start.
 type Place struct{ walkState }
@@ -15,6 +19,22 @@ type Cutter struct {
 	end       walkState
 	known     layout
 	fragments sorter[arrival] // by their first times
+
+	// These are of the last rows that were met, as far as the index wrote them.
+	rows    *Rows
+	written []countedRow
+	counts  []byte // of each place in each
+	column  []byte // those of one place
+
+	// What the last indexes that were told follow from, unless listed is nil.
+	listed    []byte
+	listedOwn []Timed[arrival]
+}
+
+type countedRow struct {
+	span
+	index      uint64
+	at, places int // in Cutter.counts
 }
 
 // arrival is a fragment of so many points up to a time, and the index that wrote it.
@@ -47,15 +67,39 @@ func (c *Cutter) Cut(h *Head) (_ Place, novel bool) {
 	return Place{c.end}, c.end.at > 0 || h.Holds(math.MinInt64, math.MaxInt64, 0, c.upTo)
 }
 
+// tabulate counts the points of all places in some rows, once for all the series of their device.
+func (c *Cutter) tabulate(rs *Rows) {
+	if rs == c.rows {
+		return
+	}
+	c.rows, c.written, c.counts, c.listed = rs, c.written[:0], c.counts[:0], nil
+	for _, r := range rs.near(math.MinInt64, math.MaxInt64) {
+		if r.index <= c.upTo {
+			c.written, c.counts = append(c.written, countedRow{r.span, r.index, len(c.counts), r.Places()}), r.appendCounts(c.counts)
+		}
+	}
+}
+
 // EachIndex tells note the indexes that wrote the points of the head that was just cut, in time order, each with how
-// many in a row it wrote.
-func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) {
-	rows := h.rows.near(math.MinInt64, math.MaxInt64)
-	warm(rows, h.place())
-	for i := range rows { // Cut has added the head's own
-		r := &rows[i]
-		if n := r.count(h.place()); r.index <= c.upTo && n > 0 {
-			c.fragments.add(r.first, arrival{r.last, r.index, n})
+// many in a row it wrote. It may instead report that they are the same as the last time.
+func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) (same bool) {
+	c.tabulate(h.rows)
+	c.column = c.column[:0]
+	for _, r := range c.written {
+		var n byte
+		if h.place() < r.places {
+			n = c.counts[r.at+h.place()]
+		}
+		c.column = append(c.column, n)
+	}
+	own := c.fragments.sorted()
+	if c.listed != nil && bytes.Equal(c.column, c.listed) && slices.Equal(own, c.listedOwn) {
+		return true
+	}
+	c.listed, c.listedOwn = append(c.listed[:0], c.column...), append(c.listedOwn[:0], own...)
+	for i, r := range c.written { // Cut has added the head's own
+		if n := c.column[i]; n > 0 {
+			c.fragments.add(r.first, arrival{r.last, r.index, int(n)})
 		}
 	}
 	fragments := c.fragments.sorted()
@@ -64,12 +108,14 @@ func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) {
 			for _, index := range c.selected.Of(h).Index {
 				note(index, 1)
 			}
-			return
+			c.listed = nil
+			return false
 		}
 	}
 	for _, f := range fragments {
 		note(f.V.index, f.V.points)
 	}
+	return false
 }
 
 // DropBefore takes the fragments before a place out of a head.

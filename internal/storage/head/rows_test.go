@@ -147,8 +147,10 @@ func (d *testDevice) seal(upTo uint64) {
 		if h := &d.heads[i]; !h.Empty() {
 			var novel bool
 			if cuts[i], novel = cutter.Cut(h); novel {
-				got = nil
-				cutter.EachIndex(h, func(index uint64, count int) { got = append(got, slices.Repeat([]uint64{index}, count)...) })
+				var told []uint64
+				if !cutter.EachIndex(h, func(index uint64, count int) { told = append(told, slices.Repeat([]uint64{index}, count)...) }) {
+					got = told
+				}
 			}
 		}
 		if len(want) > 0 && !slices.Equal(got, want) {

@@ -101,8 +101,9 @@ func (p *sealPlan) add(r *record) {
 	if novel {
 		p.arrivals.Data = doubled(p.arrivals.Data)
 		list := arrivalList{Arrivals: p.arrivals, from: len(p.arrivals.Data), previous: p.job}
-		p.cutter.EachIndex(&r.head, list.add)
-		list.end(r.id)
+		if same := p.cutter.EachIndex(&r.head, list.add); !same {
+			list.end(r.id)
+		}
 	}
 }
 
