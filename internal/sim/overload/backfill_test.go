@@ -11,8 +11,8 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
-// linesOf has a line of ten fields for each of some seconds.
-func linesOf(device int, from time.Time, seconds int) request {
+// secondsOf has a line of ten fields for each of some seconds.
+func secondsOf(device int, from time.Time, seconds int) request {
 	var body strings.Builder
 	for k := range seconds {
 		fmt.Fprintf(&body, "m,id=%d a=1,b=2,c=3,d=4,e=5,f=6,g=7,h=8,i=9,j=%d %d\n", device, k, from.Add(time.Duration(k)*time.Second).UnixNano())
@@ -27,7 +27,7 @@ func TestOnlyABackfillGivesWayToQueriesThatQueue(t *testing.T) {
 			r.gateways = r.gateways[:1]
 			p := r.gateways[0].Process
 			write := func(device int, age time.Duration, lines int) time.Duration {
-				o := r.do(linesOf(device, p.Wall().Add(-age), lines))
+				o := r.do(secondsOf(device, p.Wall().Add(-age), lines))
 				if o.status >= 300 {
 					r.World.Failf("%d %s", o.status, o.text)
 				}
@@ -61,14 +61,14 @@ func TestLatePointsSealOnlyTheirDevices(t *testing.T) {
 			const devices, fields, late = 20, 10, 1000
 			now := r.Machines[0].Process.Wall()
 			for device := range devices {
-				r.must(linesOf(device, now.Add(-2*time.Hour), 1))
-				r.must(linesOf(device, now.Add(-time.Minute), 1))
+				r.must(secondsOf(device, now.Add(-2*time.Hour), 1))
+				r.must(secondsOf(device, now.Add(-time.Minute), 1))
 			}
 			r.must(request{"operator", "/api/v1/admin/seal", ""})
 			for device := range devices {
-				r.must(linesOf(device, now, 1))
+				r.must(secondsOf(device, now, 1))
 			}
-			r.must(linesOf(7, now.Add(-time.Hour), late))
+			r.must(secondsOf(7, now.Add(-time.Hour), late))
 			r.Await(15*time.Second, func() error {
 				for _, m := range r.Machines {
 					if got := r.running[m.Process].Home.LocalStats(0).HeadPoints; got != (devices-1)*fields {
