@@ -185,6 +185,9 @@ func arrayOf(t value.Type) value.Type {
 // nullIf gives the first operand's own type where PostgreSQL compares mixed types without a cast.
 func (b *binder) nullIf(x, y tree.Expr) tree.Expr {
 	result := function.NullIf(b.resolve("=", 0, x, y))
+	if x.Type() == value.Varchar {
+		x = b.coerce(x, value.Text, function.Implicit)
+	}
 	for _, family := range [][]value.Type{{value.Int2, value.Int4, value.Int8}, {value.Date, value.Timestamp, value.Timestamptz}, {value.Name, value.Text}} {
 		if slices.Contains(family, x.Type()) && slices.Contains(family, result.Type()) {
 			return b.coerce(result, x.Type(), function.Assignment)

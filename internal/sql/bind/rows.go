@@ -38,10 +38,11 @@ func (b *binder) compareRows(op string, left, right []syntax.Expr, s *scope) tre
 		}
 		return function.Or(parts...)
 	case "<", "<=", ">", ">=":
-		decided := &tree.Case{Else: compare(op, last)} // by the first parts that are not equal
+		decided := &tree.Case{} // by the first parts that are not equal
 		for i := range last {
 			decided.When, decided.Then = append(decided.When, function.Not(function.Is(compare("=", i), true))), append(decided.Then, compare(op, i))
 		}
+		decided.Else = compare(op, last)
 		return decided
 	}
 	refuse("the operator %s on rows", op)

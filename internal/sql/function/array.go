@@ -21,8 +21,8 @@ func Array(elem value.Type, args []tree.Expr) tree.Expr {
 // Subscript is array[index].
 func Subscript(array, index tree.Expr) tree.Expr {
 	first := lowerBound(array.Type())
-	return call("subscript", array.Type().Elem(), false, []tree.Expr{array, index}, func(_ *value.Settings, a []value.Value) (value.Value, error) {
-		if elements, i := a[0].Array(), a[1].Int()-first; i >= 0 && i < int64(len(elements)) {
+	return call("subscript", array.Type().Elem(), true, []tree.Expr{array, index}, func(_ *value.Settings, a []value.Value) (value.Value, error) {
+		if elements, i := elementsOf(a[0]), a[1].Int()-first; !a[1].IsNull() && i >= 0 && i < int64(len(elements)) {
 			return elements[i], nil
 		}
 		return value.Null, nil

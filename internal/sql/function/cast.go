@@ -88,10 +88,12 @@ func Cast(from, to value.Type, c Context) *tree.Function {
 	if contextOf(from, to) > c {
 		return nil
 	}
-	stable := func(t value.Type) bool {
-		return t.Category() == value.Dates || t == value.Interval || t.Elem() != 0 || isOID(t) && t != value.OID
-	}
-	return &tree.Function{Name: tree.Cast, Params: []value.Type{from}, Result: to, Eval: converter(from, to), Stable: stable(from) || stable(to)}
+	return &tree.Function{Name: tree.Cast, Params: []value.Type{from}, Result: to, Eval: converter(from, to), Stable: hasStableForm(from) || hasStableForm(to)}
+}
+
+// hasStableForm reports whether PostgreSQL's conversions of a type depend on its settings or its catalogue.
+func hasStableForm(t value.Type) bool {
+	return t.Category() == value.Dates || t == value.Interval || t.Elem() != 0 || isOID(t) && t != value.OID
 }
 
 func converter(from, to value.Type) tree.Body {

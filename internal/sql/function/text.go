@@ -79,8 +79,8 @@ func (t table) addTexts() {
 	}
 	for _, other := range plainTypes {
 		if !isString(other) && other != value.Char {
-			t.add("||", text, concatenator(text, other), text, other).stable(true)
-			t.add("||", text, concatenator(other, text), other, text).stable(true)
+			t.add("||", text, concatenator(text, other), text, other).stable(hasStableForm(other))
+			t.add("||", text, concatenator(other, text), other, text).stable(hasStableForm(other))
 		}
 	}
 }

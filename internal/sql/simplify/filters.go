@@ -59,7 +59,7 @@ func pushIntoJoin(j *tree.Join, where []tree.Expr) tree.Node {
 		right, where = divide(where, onRight)
 		left, on = divide(on, onLeft)
 	}
-	toLeft, toRight := implied(right, on), implied(left, on)
+	toLeft, toRight := implied(right, on, onLeft), implied(left, on, onRight)
 	if j.Kind != tree.LeftJoin {
 		left = append(left, toLeft...)
 	}
@@ -74,7 +74,7 @@ func pushIntoJoin(j *tree.Join, where []tree.Expr) tree.Node {
 
 // implied carries comparisons of a column with constants over to the column that a join equates with it.
 // So a range of times on one side narrows the scan of the other too.
-func implied(conditions, on []tree.Expr) (carried []tree.Expr) {
+func implied(conditions, on []tree.Expr, onOtherSide func(tree.Expr) bool) (carried []tree.Expr) {
 	for _, e := range conditions {
 		from := comparedColumn(e)
 		for _, link := range on {
@@ -82,7 +82,7 @@ func implied(conditions, on []tree.Expr) (carried []tree.Expr) {
 			for i := 0; ok && from != nil && i < 2 && len(carried) < maxMovedSize; i++ {
 				x, _ := sides[i].(*tree.Column)
 				y, _ := sides[1-i].(*tree.Column)
-				if x != nil && y != nil && *x == *from && x.Of == y.Of {
+				if x != nil && y != nil && *x == *from && x.Of == y.Of && onOtherSide(y) {
 					carried = append(carried, tree.MapColumns(e, func(*tree.Column) tree.Expr { return y }))
 				}
 			}

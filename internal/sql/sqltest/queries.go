@@ -149,10 +149,20 @@ func (g *Generator) relation(depth int, outer []field) relation {
 	}
 	both := slices.Concat(left.fields, right.fields)
 	on := g.link(left.fields, right.fields)
-	if g.chance(40) {
+	switch letter := g.letterOf("tfz"); g.r.IntN(6) {
+	case 0:
 		on += " AND " + g.expr('b', both, 1)
+	case 1:
+		on += " AND " + g.link(both, both)
+	case 2:
+		on += " AND " + g.bounded(letter, both)
 	}
 	return relation{fmt.Sprintf("%s %s %s ON %s", left.sql, kind, right.sql, on), both}
+}
+
+// bounded compares a field with a constant.
+func (g *Generator) bounded(letter byte, fields []field) string {
+	return g.column(letter, fields) + g.fill(" $C $"+string(letter), nil, 0)
 }
 
 // link equates a field of each list, if they have a type in common.
@@ -202,8 +212,7 @@ func (g *Generator) selectFrom(from relation, depth int, outer []field, letters 
 		where = append(where, g.link(from.fields, outer))
 	}
 	if g.chance(20) {
-		letter := g.letterOf("tfz")
-		where = append(where, g.column(letter, from.fields)+g.fill(" $C $"+string(letter), nil, 0))
+		where = append(where, g.bounded(g.letterOf("tfz"), from.fields))
 	}
 	if g.chance(30) {
 		where = append(where, g.expr('b', slices.Concat(from.fields, outer), 2))

@@ -27,6 +27,9 @@ func appendFloat(dst []byte, f float64, bits int) []byte {
 		least, limit, integers = float64(float32(1e-4)), 1e6, 1<<24
 	}
 	size := math.Abs(f)
+	if bits == 32 && size == 0x1p-12 { // its shortest digits are a tie, which strconv does not round to even
+		return strconv.AppendFloat(dst, f, 'f', 11, bits)
+	}
 	if f == 0 || size >= least && size < limit {
 		return strconv.AppendFloat(dst, f, 'f', -1, bits)
 	}

@@ -70,3 +70,8 @@ SELECT (site, wind) IN (SELECT site, wind FROM mast), (site, 'T1') NOT IN (SELEC
 SELECT * FROM scada s FULL JOIN mast m USING (turbine) LEFT JOIN mast n ON n.time = s.time WHERE s.time > '2024-04-01' AND m.turbine IN ('T1', 'T2')
 SELECT 'a'::name || '_', 'a'::varchar || ' unsigned', '_' || 'a'::name, 'a'::name || '_' || 1::oid, 'a'::name || 'b'::varchar, ARRAY['a'] || 'b'::text, ARRAY[1] || '{2}'
 SELECT j::jsonb FROM unnest(ARRAY['{"b": "x", "aa": "y"}', '{"b": "x", "c": "y"}', '{"b": "w", "zz": "y"}', '{"z": 1}', '{"aa": 1}', '{}', '[]', '[[]]', '[null]', '[2]', '[10]', '[1, 1]', 'null', '"a"', '9', '-2.5', 'true', 'false']) j ORDER BY 1
+SELECT * FROM mast m LEFT JOIN scada s ON m.power = m.wind AND m.turbine = s.turbine WHERE m.power > 1
+SELECT * FROM mast m RIGHT JOIN scada s ON s.site = s.turbine WHERE s.site = 'north' AND s.time > '2024-04-01'
+SELECT (2 ^ i)::real, (3 * 2 ^ i)::real, ((2 ^ 22 + i) / 4)::real FROM generate_series(-140, 120) i
+SELECT 2 ^ i, 3 * 2 ^ i, (2 ^ 52 + i) / 4, (2 ^ 50 + i) / 8 FROM generate_series(-1070, 1020) i
+SELECT nullif('a'::varchar, 'b'::name), nullif('a'::name, 'b'::text), nullif(1::int2, 2::int8), nullif(1, 2.5)
