@@ -6,6 +6,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -81,6 +82,7 @@ func run(ctx context.Context) error {
 	for _, s := range senders {
 		all.Go(func() { s.run(ctx, began, from, until) })
 	}
+	late := startReplay(ctx, senders, began, from, until)
 	time.Sleep(time.Until(from) - sealTime)
 	if *steady {
 		if err := c.seal(ctx); err != nil {
@@ -95,13 +97,14 @@ func run(ctx context.Context) error {
 		c.signal(syscall.SIGCONT)
 	}
 	all.Wait()
+	late.all.Wait()
 	unsealed := c.cpu() - before
 	if err := c.seal(ctx); err != nil {
 		return err
 	}
 	report(senders, unsealed, c.cpu()-before, from.Add(*pause))
 	fmt.Printf("the largest node had %d MiB; all wrote %d MB\n", c.peakMemory()>>20, (c.written()-written)/1e6)
-	return checkSenders(ctx, c, senders)
+	return errors.Join(late.report(ctx, c, unsealed), checkSenders(ctx, c, senders))
 }
 
 func report(senders []*sender, unsealed, cpu time.Duration, resumed time.Time) {
