@@ -36,10 +36,30 @@ We took 4 s. The worst class gains a sixth to a quarter, and short charts pay a 
 
 Two bounds keep the fairness. Age counts for at most 2 s, so no flood passes a class that has used little. And it counts only among queries, since every query waits for the writes that it would pass.
 
+## One line for long charts
+
+In the lean target's burst, the widest boards had a p99 of 690 ms and an hour's 150, where each class may have 400. Long boards of different clients took turns, so all ended about when the last did. And in a fault, calls of 3 to 30 ms of work waited 500 to 800 ms in each round.
+
+`burstOfAllSizes` showed little of this, as its widest board takes 500 ms at any load. So `experiments/lost/lean-turns.patch` models that burst on real gates: eight uneven nodes, the mix of classes, and four rounds for a long board.
+Cells are the p99 in ms of an hour, a day and the worst class, on six seeds. The loads are 1.3, 1.45 and 1.65 times the work that was measured, for what else takes the cores.
+
+| | 1.3 | 1.45 | 1.65 |
+|---|---|---|---|
+| Deadlines, as before | 60, 84, 605 | 63, 95, 1,008 | 67, 130, 1,826 |
+| All classes nearly by age, until a step has waited 500 ms | 105, 153, 412 | 216, 286, 571 | 279, 360, 1,827 |
+| Only the long classes in one line, until a step has waited 600 ms | 60, 203, 416 | 63, 335, 616 | 66, 506, 1,737 |
+| **That, and light rounds wait as shorter queries** | 62, 200, 353 | 64, 324, 570 | 68, 562, 1,741 |
+| One line, never given up | 60, 203, 416 | 63, 335, 616 | 66, 626, 1,234 |
+
+The second row makes short charts pay, and breaks `TestShortChartsPassLongOnesInABurst`. The last lets a flood hold up every other long chart. The chosen one costs the widest boards of a day, which count as long.
+We built it with 500 ms. In `burstOfAllSizes` at 1.15 times the capacity, the one line also takes an hour's p75 from 127 ms to 73, and its p99 from 501 to 462.
+
+[Light rounds](short-charts-at-the-peak.md#what-gained-nothing) had lost before, as they kept their age and passed all short charts. Now they count as new. In their own size's class, a flood's light rounds held up a bystander's small chart for 640 ms, so they go no lower than the largest short class.
+
 ## Where a chart waited
 
 The log had only a chart's longest call, which left half of its time unexplained. It now [divides all of it](../docs/internals/load.md#where-a-chart-waited).
-A call's goroutines wait side by side, so its time is divided in the ratio of their sums. Stolen time is a turn's length less its thread's CPU time, which takes four system calls a turn. A turn whose goroutine changed threads counts as work.
+A call's goroutines wait side by side, so its time is divided in the ratio of their sums. Stolen time is a turn's length less its thread's CPU time, which takes four system calls a turn. That was 1.2% of a burst's CPU, so one turn in eight is timed. The ratio first counted a call's 16 goroutines as each other's queue, and made a wide board's own work look a quarter of what it was. A turn whose goroutine changed threads counts as work.
 
 ## A paused control leader
 

@@ -139,7 +139,7 @@ func (w *workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.C
 			return nil, fmt.Errorf("got %d results, want %d", len(reply.Results), len(tasks))
 		}
 		return &scatter.Reply{
-			Report: &scatter.Report{Took: reply.Took, Waited: gw.waitOf(reply, far), Waits: reply.Waits(), Load: reply.Load},
+			Report: &scatter.Report{Took: reply.Took, Waited: gw.waitOf(reply, far), Waits: reply.Waits(gw.peers.PerCore(reply.Used)), Load: reply.Load},
 			Arrived: func() {
 				q.replies = append(q.replies, reply.Buffers...)
 				traffic.add(0, -charged*w.countDone(tasks)/int64(len(tasks)))

@@ -29,10 +29,13 @@ type Reply struct {
 	Queued, Parked, Stolen time.Duration
 }
 
-// Waits divides Took by what the request's goroutines waited for.
-func (r *Reply) Waits() chart.Waits {
+// Waits divides Took by what the request's goroutines waited for. own is how long its work takes all of the node's cores.
+// That much of its time is no queue, though the goroutines wait for each other then.
+func (r *Reply) Waits(own time.Duration) chart.Waits {
 	queued := max(r.Queued, r.Waited) // release 0.6.1 has only the second
 	w := chart.Waits{Queue: queued, Cores: r.Used - r.Stolen, Stolen: r.Stolen, Disk: r.Parked}.Within(r.Took)
+	behindItself := min(w.Queue, max(0, own-w.Cores-w.Stolen))
+	w.Queue, w.Cores = w.Queue-behindItself, w.Cores+behindItself
 	w.Replica = r.Took - w.Total()
 	return w
 }

@@ -5,9 +5,11 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -30,4 +32,15 @@ func FuzzReply(f *testing.F) {
 			t.Fatalf("%+v is read back as %+v, %v", r, again, err)
 		}
 	})
+}
+
+// Sixteen goroutines share four cores for 100 ms. In the second case others take half of those.
+func TestACallsOwnGoroutinesAreNoQueue(t *testing.T) {
+	const ms = time.Millisecond
+	for used, want := range map[time.Duration]chart.Waits{400 * ms: {Cores: 100 * ms}, 200 * ms: {Cores: 50 * ms, Queue: 50 * ms}} {
+		r := Reply{Took: 100 * ms, Used: used, Queued: 1600*ms - used}
+		if got := r.Waits(used / 4); got != want {
+			t.Errorf("with %v of work: got %+v, want %+v", used, got, want)
+		}
+	}
 }

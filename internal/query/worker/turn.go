@@ -14,6 +14,8 @@ import (
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
+const timedEvery = 8 // turns
+
 // turn is one request's claim on this node's cores.
 type turn struct {
 	rt     sched.Runtime
@@ -26,7 +28,9 @@ type turn struct {
 	used   atomic.Int64 // on a core, likewise
 	disk   atomic.Int64 // see paged.Task.Bill
 	parked atomic.Int64 // for the disk or a store, summed likewise
-	stolen atomic.Int64 // of used
+
+	// Telling stolen time takes four system calls, so only some turns are timed.
+	turns, timed, stolen atomic.Int64
 }
 
 // turnOf also holds what is fetched under ctx to the ticket's tab.
@@ -66,7 +70,10 @@ type core struct {
 func (c *core) take(ctx context.Context) error {
 	t, asked := c.turn, c.turn.rt.Now()
 	on, err := t.cores.Take(ctx, t.flow, t.born+c.late)
-	c.held, c.on, c.work = err == nil, on, sched.BeginStretch(t.rt)
+	c.held, c.on, c.work = err == nil, on, sched.Stretch{}
+	if t.turns.Add(1)%timedEvery == 1 {
+		c.work = sched.BeginStretch(t.rt)
+	}
 	t.waited.Add(int64(on.Began - asked))
 	return err
 }
@@ -74,7 +81,11 @@ func (c *core) take(ctx context.Context) error {
 func (c *core) leave() {
 	if t := c.turn; c.held {
 		c.held = false
-		t.stolen.Add(int64(c.work.Stolen(t.rt.Now() - c.on.Began)))
+		if c.work != (sched.Stretch{}) {
+			lasted := t.rt.Now() - c.on.Began
+			t.timed.Add(int64(lasted))
+			t.stolen.Add(int64(c.work.Stolen(lasted)))
+		}
 		t.used.Add(int64(c.on.Leave()))
 	}
 }
@@ -111,9 +122,10 @@ func (c *core) park(ctx context.Context, wait func() error) error {
 
 // reply is for a request that ran in width goroutines.
 func (t *turn) reply(results []wire.Result, width int) *wire.Reply {
+	used, stolen := t.used.Load(), float64(t.stolen.Load())/float64(max(1, t.timed.Load()))
 	return &wire.Reply{
-		Results: results, Used: time.Duration(t.used.Load()), DiskUsed: time.Duration(t.disk.Load()),
+		Results: results, Used: time.Duration(used), DiskUsed: time.Duration(t.disk.Load()),
 		Waited: time.Duration(t.waited.Load() / int64(max(1, width))),
-		Queued: time.Duration(t.waited.Load()), Parked: time.Duration(t.parked.Load()), Stolen: time.Duration(t.stolen.Load()),
+		Queued: time.Duration(t.waited.Load()), Parked: time.Duration(t.parked.Load()), Stolen: time.Duration(stolen * float64(used)),
 	}
 }
