@@ -44,5 +44,5 @@ func TestNeighbouringOffloadedSeriesShareTheirRequests(t *testing.T) {
 			}
 			cold("a fold", func() bool { return r.checkFold(r.Any(), chart.AggregateRequest{Scope: scope}, raw) == nil })
 		})
-	}, 1, 2)
+	}, 1, 2, 4) // the last one draws a fold that first counts the points
 }

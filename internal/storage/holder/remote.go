@@ -1,9 +1,11 @@
 package holder
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/buffers"
@@ -175,6 +177,9 @@ func (s *Store) serveTimesAt(ctx context.Context, req *findRequest) (*timesAtRep
 
 func (s *Store) eachRun(ctx context.Context, req *findRequest, f func(probe int, run *slice.Run) error) error {
 	return s.Read(ctx, req.Files, func(files []*slice.File) error {
+		if err := preloadProbes(req, files); err != nil {
+			return err
+		}
 		for i, p := range req.Probes {
 			run, err := files[p.File].Run(p.Series)
 			if err == nil {
@@ -186,4 +191,24 @@ func (s *Store) eachRun(ctx context.Context, req *findRequest, f func(probe int,
 		}
 		return nil
 	})
+}
+
+// preloadProbes reads the short runs of each offloaded file together. One probe after another would wait for the store each time.
+func preloadProbes(req *findRequest, files []*slice.File) error {
+	if !cluster.AnyOffloaded(req.Files) {
+		return nil
+	}
+	wanted := make([][]slice.Wanted, len(files))
+	for _, p := range req.Probes {
+		if req.Files[p.File].Offloaded() {
+			wanted[p.File] = append(wanted[p.File], slice.Wanted{ID: p.Series, First: math.MinInt64, Last: math.MaxInt64})
+		}
+	}
+	for i, runs := range wanted {
+		slices.SortFunc(runs, func(a, b slice.Wanted) int { return cmp.Compare(a.ID, b.ID) })
+		if err := files[i].ReadShortRuns(runs); err != nil {
+			return err
+		}
+	}
+	return nil
 }
