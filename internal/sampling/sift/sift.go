@@ -25,8 +25,9 @@ const (
 	// A sieve's smallest bucket has at least fewestPoints. If it lasts less than month, its leaves also take manyBytes,
 	// which is several times what a sieve needs. That is because its bytes come on top of those of all the usual sieves.
 	fewestPoints, manyBytes = 100, 800
-	fewestBuckets           = 12 // in a run
-	fewestBlocks            = 14 // in a bucket
+	fewestBuckets           = 12  // in a run
+	manyBuckets             = 128 // beside which a copy of the first four is small
+	fewestBlocks            = 14  // in a bucket
 	// A run that has two sieves gets none for buckets longer than this. The last one serves those.
 	longest = 9 * month
 )
@@ -152,6 +153,9 @@ func (s *sifter) tier(run *slice.Run, step func() error) (*slice.Tier, error) {
 		if pays {
 			if w.Nanos == month {
 				w.Lead = min(3*w.Points, int(2*readBytes/run.BytesPerPoint()))
+			}
+			if w.Nanos > 4*month && run.Len() >= manyBuckets*w.Points { // a year's chart from a store then takes one request
+				w.Lead = min(4*w.Points, int(4*readBytes/run.BytesPerPoint()))
 			}
 			sieves = append(sieves, w)
 		}
