@@ -44,6 +44,21 @@ We expected 3.5 ns for a value, and blamed the loop's long chain of dependencies
 
 So JSON costs 0.62 of what it did, and the aim was a half. About half of what is left is the sending of 8.7 MB.
 
+### Four at a time, with AVX2
+
+The lean target's machines have no AVX-512, so that gain was none there. AVX2 has no 64-bit products, conversions or counts of zeros, and no permutation of bytes across lanes.
+So the digits are divided as floats, their last zeros are found in a float's exponent, and the text is put together by overlapping stores. Values of up to four digits on each side of the point have a loop of their own.
+
+| ns a number, the middle of three runs in turn | Two decimals | Integers | float32 widened | Jittered times |
+|---|---|---|---|---|
+| Singly | 7.0 | 7.4 | 38 | 7.5 |
+| AVX-512 | 5.8 | 5.5 | 5.5 | 2.7 |
+| AVX2, one way for all | 10.0 | 8.4 | 8.8 | 2.8 |
+| **AVX2, with the loop for short values** | 3.7 | 3.1 | 7.9 | 2.7 |
+
+That is as quick on the mix as AVX-512 was, so it replaced that. 40 million random values equalled `strconv`'s.
+In a node the numbers take twice as long as here, and are then two fifths of what JSON adds. Sending is as much, and unpacking the workers' picks a tenth.
+
 ## Compression
 
 `BenchmarkEncodeDashboard`, at each codec's fastest level:

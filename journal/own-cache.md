@@ -72,6 +72,23 @@ One node of 4 cores on a busy host charts 240 series of 90 days again and again 
 - Asynchronous I/O gained 30% of a cold chart's CPU on the idle host (1.96 s against 2.81, three runs each), but only 5% in one run on the machines of 4 cores. We chose it over io_uring, which containers often forbid.
 - **Read-ahead evicted itself.** 128 tasks took turns at the disk, so each waited for its last leaf while 90 MB of the others' sieves passed through. We first blamed the queue for cores, which gained nothing.
 
+## Read-ahead that the cache cannot hold
+
+A trace of each read's caller showed that a fifth of a cold 90-day dashboard's bytes came twice. Sixteen tasks each asked ahead for up to 2 MB of leaves, pushed out each other's, and read them again in small pieces, with a wait for each.
+
+The table has 60 series of `mix` on six nodes with 12 MiB of cache each, which is about what the lean target has for a device. Each row has those above it, and is the mean of ten dashboards.
+
+| | Reads | MB | Waits of a parked task |
+|---|---|---|---|
+| Before | 1,948 | 103 | 1,411 |
+| Reads stay pinned until their tasks end, and long stretches are postponed | 1,800 | 89 | 1,012 |
+| A stretch's first use does not count as a use | 1,764 | 88 | |
+| A summary of under 16 KiB stays eight more laps | 1,558 | 91 | 997 |
+
+The pins made the hand evict more summaries, and 208 of the reads were then of files' directories. That is what the last row mends.
+All three together save 4% of the CPU (0.95 to 1.00 in five rounds), where we had reckoned on a fifth. A cold dashboard still took 80 ms more than a warm one's 110. Of that, 13 were `io_submit`, 11 Go's scheduler, 7 the clock's hand, and about 35 the sampler on bytes that no cache of the processor has.
+A wait costs about 45 µs and a read that shares a trip about 10, so the number of waits matters most. The rest of those are the sieves' misses.
+
 ## A small `--memory` on a large machine
 
 Such a user had all of the machine as page cache. So a cache that has been full reads through the page cache, if the machine has more idle memory than the cache may take. With `--memory 256MiB`, the chart above

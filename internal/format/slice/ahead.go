@@ -45,18 +45,37 @@ func (r *Reader) ReadTimesAhead(first, last int64) bool {
 	if a > b || float64((b-a)*LeafLen)*run.BytesPerPoint() >= 2*most {
 		return false
 	}
-	r.ReadAhead(0, max(a-1, 0)*LeafLen, min((b+2)*LeafLen, run.n))
+	r.readAround(a, b)
 	return true
 }
 
-// ReadRanksAhead starts reading the leaves that probably hold some times, in a run with a tier.
+// ReadRanksAhead starts reading the leaves that probably hold some ascending times, in a run with a tier. If
+// so little lies between those that their reads would be joined anyway, it asks for them as one.
 func (r *Reader) ReadRanksAhead(times []int64) {
-	for _, t := range times {
-		if r.run.file.src != nil && len(times) > 1 && t > r.run.first && t <= r.run.last {
-			leaf := r.guessLeaf(t)
-			r.ReadAhead(0, max(leaf-1, 0)*LeafLen, min((leaf+2)*LeafLen, r.run.n))
-		}
+	if r.run.file.src == nil || len(times) < 2 {
+		return
 	}
+	times = times[Search(times, r.run.first+1):]
+	for len(times) > 0 && times[len(times)-1] > r.run.last {
+		times = times[:len(times)-1]
+	}
+	if len(times) == 0 {
+		return
+	}
+	first, last := r.guessLeaf(times[0]), r.guessLeaf(times[len(times)-1])
+	if float64((last-first)*LeafLen)*r.run.LeafBytesPerPoint() <= float64((len(times)-1)*r.run.Price()/2) {
+		r.readAround(first, last)
+		return
+	}
+	for _, t := range times {
+		leaf := r.guessLeaf(t)
+		r.readAround(leaf, leaf)
+	}
+}
+
+// readAround starts reading the leaves from first to last, and one more on each side.
+func (r *Reader) readAround(first, last int) {
+	r.ReadAhead(0, max(first-1, 0)*LeafLen, min((last+2)*LeafLen, r.run.n))
 }
 
 // ReadSieveAhead starts reading the pages of a sieve for the points [i, j), the rest of the tier, and the leaves of

@@ -157,7 +157,7 @@ func (r *Reader) improveGuess(guess int, t int64) int {
 func (r *Reader) rankByGuide(t int64) (int, error) {
 	low, high := 0, r.firsts[1] // the leaves before low are earlier than t, and those from high on are not
 	index, stride := r.guessLeaf(t), 1
-	r.ReadAhead(0, max(index-1, 0)*LeafLen, min((index+2)*LeafLen, r.run.n))
+	r.readAround(index, index)
 	index = r.improveGuess(index, t)
 	for low < high {
 		times, err := r.leafTimes(index)

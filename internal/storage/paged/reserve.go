@@ -36,7 +36,7 @@ func (v *reservation) release(done func(*read) bool) {
 			return false
 		}
 		r.file.pager.reserved.Add(-int64(r.bytes))
-		if r.kind == slice.Points && r.ended() {
+		if r.kind == slice.Points && r.len() > leastCost && r.ended() {
 			for _, e := range r.pieces {
 				e.used.Store(false) // the use that it was read for tells nothing of the next
 			}
