@@ -132,6 +132,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [reigns](reigns.md) | A stuck group restarts from any log that holds the cut |
 | [restart-stamps](restart-stamps.md) | A start reads only the slices that can have changed |
 | [repair-in-bursts](repair-in-bursts.md) | Repair works for half of the time, and waits out a reboot |
+| [pacing-rebuilds](pacing-rebuilds.md) | A lost zone's replicas are rebuilt in turns, and charts keep from them |
 | [one-liveness](one-liveness.md) | One package judges whether a node is well |
 | [hand-over](hand-over.md) | A node that is told to stop gives its leads away first |
 | [take-over](take-over.md) | How a silent leader is replaced |
@@ -154,6 +155,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [placement-by-weight](placement-by-weight.md) | Keep the hashes, and even out the disks by exceptions |
 | [stranded-slices](stranded-slices.md) | A move keeps its copies until it is logged, and a stray copy is found again |
 | [popular-series](popular-series.md) | Gateways keep copies of popular runs, and what scale-out on virtual machines can show |
+| [helpers](helpers.md) | Idle nodes sample a popular farm from pages that they read at its holders |
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
 | [messages-at-scale](messages-at-scale.md) | The least calls that a dashboard needs on 1,000 small nodes, and what closed part of the gap |
 | [large-clusters](large-clusters.md) | What kept 1,000 nodes down after an outage, and what still does |

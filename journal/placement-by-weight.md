@@ -64,3 +64,23 @@ written up to 100 nodes, 11% at 300 and 30% at 1,000. For the full fleet that is
 - **One window stays uneven**: 1.5 to 1.9 times the mean on 16 nodes with 40 devices, and 3 on 1,000. We had expected the window's term in the choice to help, and it barely does, since so few shares move. Reads choose among
   three copies, which we did not model.
 - It aims at equal bytes, and does not know the disks' sizes.
+
+## In cells, with spans
+
+A trial of 1,000 processes with 400 farms left the fullest disk at 7.85 times the mean, but was not at rest. So we ran the real rules to their end, with farms that differ tenfold, and then added and expired a week at a time. These are counts, not a cluster.
+
+| Nodes; farms; weeks | As loaded | Rounds of transfers | After those | After exceptions | Worst of eight more weeks: before; after balancing |
+|---|---|---|---|---|---|
+| 18; 12; 5 | 1.56 | 2 | 1.12 | 1.12 | 1.12; 1.12 |
+| 48; 20; 13 | 2.94 | 3 | 1.19 | 1.08 | 1.19; 1.14 |
+| 300; 200; 13 | 2.65 | 3 | 1.27 | 1.08 | 1.21; 1.13 |
+| 1,000; 2,000; 13 | 2.16 | 4 | 1.32 | 1.08 | 1.25; 1.15 |
+| 1,000; 400; 13 | 4.24 | 5 | 1.30 | 1.08 | 1.23; 1.14 |
+| 1,000; 20; 13 | 23.0 | 7 | 1.29 | 1.08 | 1.22; 1.14 |
+| 1,000; 400; 5, like the trial | 4.75 | 4 | 1.66 | 1.11 | 1.33; 1.11 |
+| The same, if groups may have four times the mean | 4.75 | 3 | 1.89 | 1.21 | 1.50; 1.34 |
+| The same, with no transfers | 4.75 | 0 | | 3.11 | 3.50; 3.11 |
+| 1,000; 400; 1 | 5.88 | 5 | 2.12 | 1.31 | 2.12; 1.31 |
+
+Each case came to rest. No exception divides a span, so the disks are even only once devices have moved. With one group a node, a group of four times the mean fills a disk with one span. So there it may now have only twice the mean, and 0.9 of the devices move after a load, not 0.54.
+Placing old spans by free space, outside the cell, would need no transfers. It was not built, as each such span costs a board more calls.

@@ -9,6 +9,7 @@ State: open
 **Cause.** A seal needs two copies. Two windows in a row take six nodes, so without a spare one, any stand-in for one window holds the other.
 
 **Fix.** None. Without the stand-in, no seal of that window would succeed until a disk had space.
+The stand-in is harmless for a span's two inner windows. For the outer ones it would have to give up part of the span beside them, which [is not built](short_holder_leaves_two_copies.md), and would need room on the one holder that is left.
 
 **Tests.** `TestNoStandInForTwoShortHoldersHasTwoWindowsInARow` is expected to fail.
 

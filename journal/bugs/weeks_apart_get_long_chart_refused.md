@@ -11,6 +11,8 @@ State: open
 | Not built | Why |
 |---|---|
 | Joining weeks that share one holder | With that node down, the others would have to copy raw runs |
+| Joining weeks that share two, so that one may be down | By the real rule, 30 years would be 783 segments on four nodes, but still 1,566 on five, and on six or twelve after an upgrade. Sharing one gives 522, 783 and 1,566 |
+| Keeping two windows together on five nodes | Three such pairs can miss every node. But four nodes cannot do that, and it does nothing after an upgrade |
 | Billing such weeks as one piece | Nodes that are short of cache keep them apart, so the bill would be half of the truth just where history is long |
 | Shorter questions and answers | 30 years would need under 170 bytes a piece, and a survey with one walk is reckoned at 280 |
 

@@ -285,6 +285,25 @@ func TestFarmsTakeFewCellsAndFillTheDisksEvenly(t *testing.T) {
 	}
 }
 
+// With one group a node and two spans, a span of a large farm is more than a disk's share.
+func TestFewFarmsFillAThousandDisksEvenly(t *testing.T) {
+	t.Parallel()
+	top, devices := placedLayout(1000, 3), someFarms(400, 14000, 0)
+	regroupFully(t, top, devices)
+	for first := range int64(cluster.SpanStep) {
+		var shares []Share
+		for g, chunks := range weigh(top, devices) {
+			for w := range int64(5 * min(1, len(chunks))) {
+				shares = append(shares, Share{Group: cluster.GroupID(g), Window: first + w, Bytes: int64(sum(chunks)[Bytes])})
+			}
+		}
+		top.Exceptions = Balance(top, shares, nil)
+		if b := newBalancer(top, shares); slices.Max(b.load) > tooFull*b.mean {
+			t.Errorf("from window %d on, a disk has %.2f times the mean", first, slices.Max(b.load)/b.mean)
+		}
+	}
+}
+
 func TestABusyFarmTakesSeveralCells(t *testing.T) {
 	for name, cost := range map[string]Load{"reads": {Reads: 12}, "series": {Index: 20}} {
 		top, devices := placedLayout(96, 3), someFarms(100, 4000, 0.02)

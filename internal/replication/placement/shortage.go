@@ -23,23 +23,29 @@ func (l *Layout) Around(short Shortage) *Layout {
 
 // Of returns the nodes that should hold a group's new files for a window. For a file that exists, see Layout.Wanted.
 func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
-	return h.goRound(h.byRule(group, window), place{group, window}, nil)
+	return h.goRound(h.byRule(group, window), place{group, window}, nil, false)
 }
 
 // goRound gives a stand-in to each holder that is short of space, unless it is among those that have the file already.
 // A stand-in has the file or else more space, and leaves the copies in as many domains.
 //
 // A series must stay spread, so a holder of the span before or after stands in only if two holders are short. With one,
-// a file can be made without it.
-func (h *Holders) goRound(holders []cluster.NodeID, at place, have []cluster.NodeID) []cluster.NodeID {
+// a file can be made without it. But it may take the slices of an inner window of a span: it then still lacks one of any five in a row.
+func (h *Holders) goRound(holders []cluster.NodeID, at place, have []cluster.NodeID, inner bool) []cluster.NodeID {
 	if h.countShort(holders) == 0 {
 		return holders
 	}
 	apart, neighbours := h.standIns(at)
-	if h.replaceShort(holders, have, apart); h.countShort(holders) > 1 {
+	if h.replaceShort(holders, have, apart); inner || h.countShort(holders) > 1 {
 		h.replaceShort(holders, have, neighbours)
 	}
 	return holders
+}
+
+// isInner reports whether a file is a slice of just one window, which has the same holders as the one before and the one after.
+func (h *Holders) isInner(ref *cluster.FileRef, window int64) bool {
+	span := cluster.SpanAround(window, h.together)
+	return ref.ID.Kind() == cluster.SliceFile && ref.Span == 0 && span.First < window && window < span.Last()
 }
 
 func (h *Holders) countShort(nodes []cluster.NodeID) (count int) {

@@ -14,7 +14,7 @@ func (l *Layout) Wanted(ref *cluster.FileRef, window int64, lacking []cluster.No
 	if ref.Offloaded() {
 		return wanted
 	}
-	return l.Holders.goRound(wanted, place{ref.ID.Group, window}, have)
+	return l.Holders.goRound(wanted, place{ref.ID.Group, window}, have, l.Holders.isInner(ref, window))
 }
 
 // Having returns those of a file's holders that are neither known to be lost nor to lack it.
