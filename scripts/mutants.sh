@@ -287,7 +287,7 @@ choose() {
     ;;
   fickle-reader)
     tests=(./internal/gateway -run NoWorkDearer)
-    set -- net/scatter/choose.go '2*s.backlog +' '0*s.backlog +'
+    set -- net/scatter/choose.go '2*backlog +' '0*backlog +'
     ;;
   busy-unreachable)
     tests=(./internal/gateway -run BusyNode)

@@ -15,7 +15,7 @@ mutant reign-early-child node/replicas.go 'int(child) >= len(cut) || cluster.Lea
 mutant reign-false-child node/replicas.go ' || cluster.Leapt(n.Host.Status(parent).Applied, cut[parent])' '' ./internal/sim/promises -run SplitThatMayBeLost
 mutant heir-writes-alone replication/consensus/leader.go '!r.awaitsSecond()' 'true' ./internal/sim/promises -run ConfirmsNothingAlone
 mutant heir-covers-alone replication/control/service.go 's.cfg.Host.Status(cluster.ControlGroup).AwaitsSecond' 'false' ./internal/sim/promises -run ConfirmsNothingAlone
-mutant dead-voter-stays replication/placement/replicas.go 'dropped := Drop(p.t, id, old)' 'dropped := false' ./internal/sim/promises -run DeadVoterIsDropped
+mutant dead-voter-stays replication/placement/rebuilds.go 'dropped := Drop(p.t, id, old)' 'dropped := false' ./internal/sim/promises -run DeadVoterIsDropped
 mutant stop-drops-nobody node/stop.go 'n.dropDeadVoter(ctx)' '' ./internal/sim/promises -run DeadVoterIsDropped
 mutant shutdown-drops node/drop.go ' && !n.stopping.Load()' '' ./internal/sim/promises -run StopTogether
 mutant five-in-one-domain replication/placement/voters.go 'sizes[n.Domain] <= ControlVoters/2' 'true' ./internal/replication/placement -run FiveVoters
