@@ -23,6 +23,7 @@ need influx influxdb-client
 need influxd influxdb
 need firefox-esr firefox-esr
 need promtool prometheus
+need prometheus-alertmanager prometheus-alertmanager
 need qemu-aarch64 qemu-user
 need shellcheck shellcheck
 need pyflakes3 pyflakes3

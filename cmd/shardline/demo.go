@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/api/web"
+	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/node/local"
 	"github.com/shardline/shardline/internal/sql/pgwire"
 	"github.com/shardline/shardline/internal/tools/bench"
@@ -37,7 +38,7 @@ type demoCommand struct {
 	Nodes    int          `default:"4" help:"Nodes to start."`
 	Turbines int          `default:"8" help:"Turbines, on two sites that each have a mast."`
 	History  bench.Length `default:"2d" help:"How much of their past to load."`
-	Until    time.Time    `format:"2006-01-02" env:"-" placeholder:"DATE" help:"End the history as this day begins in UTC, and write no live points. The data is then the same in every run."`
+	Until    time.Time    `format:"2006-01-02" env:"-" placeholder:"DATE" help:"End the history as this day begins in UTC, and write no live points and apply no rules. The data is then the same in every run."`
 }
 
 func (*demoCommand) Help() string {
@@ -102,6 +103,9 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	}
 	if c.Until.IsZero() {
 		view.From, view.To, view.Live = "now-6h", "now", 5*time.Second
+		if _, err := node.ApplyRules(ctx, &rule.Application{File: demo.Rules}); err != nil {
+			return fmt.Errorf("apply the rules: %w", err)
+		}
 	}
 	sql, err := (&sqlCommand{URL: target.Local.URLs(), Memory: 1 << 30}).config()
 	if err != nil {

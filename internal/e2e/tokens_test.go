@@ -104,7 +104,9 @@ func readsOf(route string) (requests []string) {
 		for _, table := range []string{"export.csv?", "chart.csv?", "states.csv?", "aggregate.csv?functions=sum&wide=true&", "export.csv?within=price&", "export.csv?within=power&"} {
 			each("GET /api/v1/table/"+table+"start=0&end=2020-01-01&series=%s", url.QueryEscape(`{__name__!=""}`))
 		}
-	case "/metrics", "/api/v1/gateways":
+	case "/api/v1/rules/{name}":
+		each("DELETE /api/v1/rules/%s", "south")
+	case "/metrics", "/api/v1/gateways", "/api/v1/alerts", "/api/v1/rules":
 		each("GET %s", route)
 	case "/query":
 		for _, statement := range []string{

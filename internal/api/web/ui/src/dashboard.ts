@@ -1,4 +1,5 @@
 // Keeps the panels in step with the view in the URL. Every change goes through the URL, so Back undoes it.
+import { Alerts } from "./alerts";
 import { fetchClock, mayPass, RETRY_SECONDS, refusedAs } from "./api";
 import { BoardBar, GONE } from "./board";
 import { agreeingWith, bindToLabels, goTo, setVariables } from "./choosing";
@@ -65,6 +66,7 @@ export class Dashboard {
   });
 
   private readonly tree = new Tree((place) => this.choose((view) => goTo(view, place)));
+  private readonly alerts = new Alerts((settingsFor) => this.choose(settingsFor));
   private readonly pickers = new Pickers((label, value) =>
     this.choose((view) => setVariables(view, new Map([[label, value]]))),
   );
@@ -115,6 +117,7 @@ export class Dashboard {
   private refreshLists(): void {
     this.search.run();
     this.tree.refresh();
+    this.alerts.refresh();
     this.board.refresh();
   }
 

@@ -1,7 +1,7 @@
 // The fleet as a tree of two labels, such as sites and their turbines. A branch is read only when it is unfolded.
 import { fetchLabels, fetchValues } from "./api";
 import { button, byId, element, singleButton } from "./dom";
-import { fillList } from "./lists";
+import { fillList, showList } from "./lists";
 import { Roving } from "./roving";
 import { matcher, naturally } from "./series";
 import type { Variables } from "./variables";
@@ -74,10 +74,7 @@ export class Tree {
   }
 
   private reveal(shown: boolean): void {
-    byId("fleet").hidden = !shown;
-    byId("series").hidden = shown;
-    byId("show-fleet").ariaPressed = String(shown);
-    byId("show-series").ariaPressed = String(!shown);
+    showList(shown ? "fleet" : "series");
     if (!this.levels) this.refresh();
   }
 
