@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -15,10 +16,12 @@ import (
 // alerting is the live part of an alert's round.
 type alerting struct {
 	*round
-	was map[series.Device]rule.Holding
-	// recent has the devices with changed points in the live span, and older those with marks before it.
-	recent, older map[series.Device]bool
-	deadline      time.Duration // of the search for when conditions began
+	screen *screen
+	was    map[series.Device]rule.Holding
+	// recent has the devices with changed points in the live span, and from when. older has those with marks before it.
+	recent   map[series.Device]int64
+	older    map[series.Device]bool
+	deadline time.Duration // of the search for when conditions began
 }
 
 // liveAlerts finds out which alerts are open at the horizon. It goes on from what the last round left, so that it reads only new points.
@@ -27,40 +30,44 @@ func (r *round) liveAlerts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a := &alerting{round: r, was: map[series.Device]rule.Holding{}, recent: map[series.Device]bool{}, older: map[series.Device]bool{}}
-	a.deadline, r.report.LiveFrom = r.Runtime.Now()+roundTime, r.liveFrom
-	due := min(r.watch.Due, r.horizon-1)
-	from := make(map[series.Device]int64, len(devices))
-	for _, device := range devices {
-		from[device] = due
+	a := &alerting{
+		round: r, screen: r.screenFor(), deadline: r.Runtime.Now() + roundTime,
+		was: map[series.Device]rule.Holding{}, recent: make(map[series.Device]int64, len(r.watch.Taken)), older: map[series.Device]bool{},
 	}
-	include := func(device series.Device, t int64) {
-		old, listed := from[device]
-		if !listed { // it has lost all its points
-			devices, old = append(devices, device), due
-		}
-		from[device] = min(old, t)
-	}
+	r.report.LiveFrom, r.devices = r.liveFrom, len(devices)
 	for _, h := range r.watch.Holdings {
-		a.was[h.Device] = h
-		include(h.Device, due)
+		a.was[h.Device], devices = h, append(devices, h.Device) // it may have lost all its points
 	}
-	for _, m := range r.watch.Taken {
+	for _, m := range slices.Backward(r.watch.Taken) {
 		if m.Span.To > r.liveFrom {
-			a.recent[m.Device] = true
-			include(m.Device, max(m.Span.From, r.liveFrom))
+			a.recent[m.Device], devices = max(m.Span.From, r.liveFrom), append(devices, m.Device)
 		}
-		a.older[m.Device] = a.older[m.Device] || m.Span.From < r.liveFrom
+		if m.Span.From < r.liveFrom {
+			a.older[m.Device] = true
+		}
 	}
+	var marks []rule.Mark
+	for _, device := range devices {
+		if d := a.screen.devices[device]; d != nil && d.round == r.watch.Round {
+			continue
+		}
+		from := min(r.watch.Due, r.horizon-1)
+		if t, isRecent := a.recent[device]; isRecent {
+			from = min(from, t)
+		}
+		if !a.isQuiet(device, from, a.older[device]) || a.was[device].Device != "" {
+			marks = append(marks, rule.Mark{Device: device, Span: rule.Span{From: from, To: r.horizon}})
+		}
+	}
+	maps.DeleteFunc(a.screen.devices, func(_ series.Device, d *screened) bool { return d.round != r.watch.Round })
 	for _, m := range r.watch.Backlog {
 		a.older[m.Device] = true
 	}
-	marks := make([]rule.Mark, len(devices))
-	for i, device := range devices {
-		marks[i] = rule.Mark{Device: device, Span: rule.Span{From: from[device], To: r.horizon}}
-	}
 	slices.SortStableFunc(marks, func(a, b rule.Mark) int { return cmp.Compare(b.Span.From, a.Span.From) })
-	return r.inBatches(ctx, r.alerting, marks, a.evaluate)
+	if err = r.inBatches(ctx, r.alerting, marks, a.evaluate); err != nil {
+		r.task.screen = nil // it may have stored episodes that it has not noted
+	}
+	return err
 }
 
 // finding is when a condition holds on one device, from just before the span of its job on.
@@ -100,7 +107,10 @@ func (a *alerting) evaluate(ctx context.Context, batch []job) error {
 			results = append(results, res)
 		}
 	}
-	return a.record(ctx, results)
+	if err := a.record(ctx, results); err != nil {
+		return err
+	}
+	return a.learn(ctx, findings)
 }
 
 // findStarts looks back, in ever longer steps, for the starts of the spans that are partial. Past the deadline it is content
@@ -152,8 +162,9 @@ func (a *alerting) conclude(f *finding) (res result, mayDiffer bool) {
 
 	// A span that began earlier may only now have become an episode, or have ceased to be one.
 	res.source = f.job
+	_, isRecent := a.recent[f.device]
 	goesOn := len(f.spans) > 0 && f.spans[0].From < f.From
-	if goesOn && !f.partial && (a.inDoubt || a.isEpisode(f.spans[0]) != f.known || a.recent[f.device] && !f.known) {
+	if goesOn && !f.partial && (a.mayBeStored() || a.isEpisode(f.spans[0]) != f.known || isRecent && !f.known) {
 		res.source.From = f.spans[0].From
 	}
 	res.points = a.transitions(f.spans, res.source.Span)
@@ -161,7 +172,7 @@ func (a *alerting) conclude(f *finding) (res result, mayDiffer bool) {
 	if was.Open && was.Since < res.source.From && !isExplained { // it has ended by no change of points, as when they expire
 		res.points = slices.Insert(res.points, 0, chart.Point{T: f.From})
 	}
-	if len(res.points) == 0 && !a.recent[f.device] && !a.inDoubt && res.source.From == f.From {
+	if len(res.points) == 0 && !isRecent && !a.mayBeStored() && res.source.From == f.From {
 		return res, false
 	}
 	var err error
@@ -236,6 +247,9 @@ func (r *round) olderAlerts(ctx context.Context, batch []job) error {
 		}
 		if name, err := episodesOf(r.Name, j.device); err == nil {
 			results = append(results, result{name, j, r.transitions(found[j.device], j.Span)})
+			if points := results[len(results)-1].points; len(points) > 0 && points[len(points)-1].T >= r.liveFrom {
+				delete(r.task.screen.devices, j.device)
+			}
 		}
 	}
 	return r.record(ctx, results)
@@ -243,6 +257,11 @@ func (r *round) olderAlerts(ctx context.Context, batch []job) error {
 
 // closeAlerts ends those of a rule that has been deleted.
 func (r *round) closeAlerts(ctx context.Context) error {
+	for _, g := range r.watch.Given {
+		if g.Holding.Open {
+			r.watch.Holdings = append(r.watch.Holdings, g.Holding)
+		}
+	}
 	var results []result
 	for _, h := range r.watch.Holdings {
 		if name, err := episodesOf(r.Name, h.Device); h.Open && err == nil {
@@ -255,5 +274,6 @@ func (r *round) closeAlerts(ctx context.Context) error {
 	for _, h := range r.watch.Holdings {
 		r.reportHolding(h, rule.Holding{}, nil)
 	}
+	r.report.HandedOver = len(r.watch.Given)
 	return nil
 }

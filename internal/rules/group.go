@@ -19,6 +19,8 @@ const (
 	// tick is how often alerts are evaluated, and marksEvery how often statistics follow changed points.
 	tick       = 2 * time.Second
 	marksEvery = 4 * time.Second
+	// An alert on more devices of a group is evaluated half as often, which halves its cost.
+	manyDevices = 64
 	// liveSpan is how far back an alert's changed points are evaluated together with its new ones.
 	liveSpan = 5 * time.Minute
 	// mostGrace is how long statistics wait for a window's last points. Later ones cost a replacement.
@@ -36,6 +38,7 @@ type group struct {
 	*Service
 	home.Watcher
 	term      uint64
+	began     time.Duration
 	wakeGroup sched.Signal
 	confirmed atomic.Int64 // the Runtime.Now at which its last good entry began
 
@@ -58,16 +61,24 @@ type task struct {
 	doubtUntil       time.Duration
 	err, notifyErr   error
 	notified         notified
+	screen           *screen // only its rounds use it
+	isDear           bool    // it has manyDevices, so it skips every other tick
 }
 
 func newGroup(s *Service, w home.Watcher, term uint64) *group {
-	g := &group{Service: s, Watcher: w, term: term, wakeGroup: sched.NewSignal(), tasks: map[string]*task{}, lastTick: -tick}
+	g := &group{Service: s, Watcher: w, term: term, began: s.Runtime.Now(), wakeGroup: sched.NewSignal(), tasks: map[string]*task{}, lastTick: -tick}
+	g.confirmed.Store(int64(g.began - writeLease))
 	for _, sum := range w.State.Watches() {
-		if t := g.task(&sum); sum.Due < sum.Horizon || sum.Taken+sum.Backlog > 0 {
+		if t := g.task(&sum); sum.Due < sum.Horizon || sum.Taken+sum.Backlog+sum.Given > 0 {
 			t.doubtUntil = s.Runtime.Now() + doubtTime
 		}
 	}
 	return g
+}
+
+// lease returns for how much longer the leader may write results and send alerts.
+func (g *group) lease() time.Duration {
+	return time.Duration(g.confirmed.Load()) + writeLease - g.Runtime.Now()
 }
 
 // task needs the lock. A rule that has changed keeps its task, so that its rounds never overlap.
@@ -148,9 +159,9 @@ func (g *group) isDue(c *catalog, t *task, sum *state.WatchSummary, now int64, i
 	}
 	rested, behind := g.Runtime.Now() >= t.nextRound, sum.Round == 0 || sum.Taken+sum.Backlog > 0
 	if sum.Spec.Every == 0 {
-		return isTick || rested && behind
+		return isTick && (!t.isDear || now-sum.Horizon > int64(3*tick/2) || now < sum.Horizon) || rested && behind
 	}
-	return rested && (behind || sum.Fresh > 0 || sum.Due < sum.Horizon) || isTick && advanceOf(&sum.Spec, now).Horizon != sum.Horizon
+	return rested && (behind || sum.Fresh+sum.Given > 0 || sum.Due < sum.Horizon) || isTick && advanceOf(&sum.Spec, now).Horizon != sum.Horizon
 }
 
 // advanceOf returns the beginning of a round at some time.
@@ -240,6 +251,7 @@ func (g *group) finish(r *round, err error) {
 		r.report.Live, r.report.Done, r.report.Cleared = false, nil, nil
 	}
 	t.running, t.report, t.err, t.nextRound = false, &r.report, err, now+marksEvery
+	t.isDear = r.devices > manyDevices
 	switch {
 	case r.inDoubt || r.unsure:
 		t.nextRound = t.doubtUntil

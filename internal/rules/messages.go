@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple progressRequest progressReply progress openAlert
+//msgp:vartuple progressRequest progressReply progress openAlert handOverRequest
 //msgp:replace cluster.GroupID with:uint32
 
 type progressRequest struct {
@@ -30,4 +30,10 @@ type progress struct {
 type openAlert struct {
 	Holding rule.Holding
 	Fields  []string // that the rule reads on its device
+}
+
+type handOverRequest struct {
+	Group   cluster.GroupID
+	Rule    string
+	Devices []rule.Given
 }

@@ -33,7 +33,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	byRule := map[string]figures{}
 	for _, w := range c.Home.Watchers() {
 		_, err := w.Term()
-		for _, p := range c.progressIn(w) {
+		for _, p := range c.progressIn(w, w.State.Watches()) {
 			f := byRule[p.Name]
 			f.lag = max(f.lag, time.Duration(p.LagNanos).Seconds())
 			switch p.State {

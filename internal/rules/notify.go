@@ -36,6 +36,9 @@ type notified struct {
 // notify tells each rule's Alertmanager what it lacks, and does not wait for that. It goes by the group's state and not by
 // rounds, so open alerts are sent while they cannot be evaluated.
 func (g *group) notify(ctx context.Context) {
+	if g.lease() <= 0 {
+		return
+	}
 	c, watches := g.catalog.Load(), g.State.Watches()
 	g.lock.Lock()
 	defer g.lock.Unlock()
@@ -63,7 +66,7 @@ func (g *group) notify(ctx context.Context) {
 // send returns the ended alerts that need not be sent again.
 func (g *group) send(ctx context.Context, p *program, told *notified) ([]rule.Ended, error) {
 	open, ended := g.State.Alerts(p.Name)
-	now := g.Runtime.Wall()
+	now, started := g.Runtime.Wall(), g.Runtime.Now()
 	if p.Notify == "" || p.Deleted && now.UnixNano()-p.Changed > int64(alertLife) {
 		return ended, nil
 	}
@@ -84,15 +87,20 @@ func (g *group) send(ctx context.Context, p *program, told *notified) ([]rule.En
 	address := strings.TrimSuffix(strings.TrimSuffix(p.Notify, "/"), alertsPath) + alertsPath
 	for some := range slices.Chunk(alerts, alertsPerPost) {
 		body, _ := json.Marshal(some)
-		brief, cancel := g.Runtime.WithTimeout(ctx, callLimit)
-		err := g.Post(brief, address, body)
+		brief, cancel := g.Runtime.WithTimeout(ctx, max(0, min(callLimit, g.lease())))
+		err := brief.Err()
+		if err == nil {
+			err = g.Post(brief, address, body)
+		}
 		cancel()
 		if err != nil {
 			told.open = nil // it may have restarted
 			return nil, err
 		}
 	}
-	*told = next
+	if *told = next; started < g.began+doubtTime { // the former leader may yet say that they are open
+		return nil, nil
+	}
 	return ended, nil
 }
 
@@ -106,7 +114,7 @@ var notInLabelNames = regexp.MustCompile(`^[0-9]|[^a-zA-Z0-9_]`)
 
 // posted spells the names of labels as every release of Alertmanager takes them.
 func posted(p *program, device series.Device, since int64, end time.Time) postedAlert {
-	a := postedAlert{map[string]string{"alertname": p.Name}, time.Unix(0, p.shownSince(since)).UTC(), end.UTC()}
+	a := postedAlert{map[string]string{"alertname": p.Name}, time.Unix(0, shownSince(&p.spec, since)).UTC(), end.UTC()}
 	for name, value := range series.Labels(device) {
 		name = notInLabelNames.ReplaceAllString(name, "_")
 		for a.Labels[name] != "" {
@@ -121,8 +129,8 @@ func posted(p *program, device series.Device, since int64, end time.Time) posted
 }
 
 // shownSince returns the time that users hear of. For a silence it is that of the last point.
-func (p *program) shownSince(since int64) int64 {
-	if p.Alert.IsSilence() {
+func shownSince(spec *rule.Spec, since int64) int64 {
+	if spec.Silence {
 		return since - 1
 	}
 	return since

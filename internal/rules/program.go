@@ -55,7 +55,7 @@ func derivedOf(a *rule.Alert) (*chart.Derived, error) {
 
 // compile takes the holds of fields from the cluster's metadata.
 func compile(r *rule.Rule, metadata *cluster.Metadata) *program {
-	p := &program{Rule: *r, spec: rule.Spec{Name: r.Name, History: !r.Alert.IsSilence()}}
+	p := &program{Rule: *r, spec: rule.Spec{Name: r.Name, Silence: r.Alert.IsSilence()}}
 	p.err = p.findReads()
 	holds := make([]int64, len(p.fields))
 	for i, name := range p.fields {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/access"
@@ -148,7 +147,7 @@ func compare(stored, wanted []chart.Point) (missing []chart.Point, wrong rule.Sp
 
 // writing runs a write within the leader's lease, and notes if its outcome is unknown.
 func (r *round) writing(ctx context.Context, write func(context.Context) error) error {
-	left := time.Duration(r.group.confirmed.Load()) + writeLease - r.Runtime.Now()
+	left := r.group.lease()
 	if left <= 0 {
 		return errors.New("its group takes no writes")
 	}

@@ -39,6 +39,7 @@ type round struct {
 
 	watch      rule.Watch // as the round's Advance left it
 	report     rule.Report
+	devices    int // on which an alert was evaluated
 	unfinished bool
 	unsure     bool // a write has failed
 }
@@ -52,6 +53,7 @@ func (r *round) run(ctx context.Context) error {
 	if r.Deleted {
 		return r.closeAlerts(ctx)
 	}
+	r.handOver(ctx)
 	live, older, history := r.liveStatistics, r.olderStatistics, r.olderStatistics
 	if r.Alert != nil {
 		live, older, history = r.liveAlerts, r.changedAlerts, r.olderAlerts
@@ -66,9 +68,12 @@ func (r *round) run(ctx context.Context) error {
 	if !r.unfinished && !r.inDoubt {
 		err = cmp.Or(err, r.sweep(ctx, r.recalling, r.watch.Backlog, r.horizon, deadline, history, &r.report.Cleared))
 	}
-	r.unfinished = r.unfinished || len(r.report.Added) > 0
+	r.unfinished = r.unfinished || len(r.report.Added) > 0 || r.report.HandedOver == handedAtOnce
 	return err
 }
+
+// mayBeStored reports whether the times that are due may have results already, which no mark tells of.
+func (r *round) mayBeStored() bool { return r.inDoubt || r.watch.Due < r.watch.Reached }
 
 func (r *round) jobOf(device series.Device, span rule.Span) job {
 	return job{span, device, r.group.State.WatchedNames(r.Name, device)}

@@ -65,6 +65,7 @@ func New(cfg Config) *Service {
 		alerting: sched.NewSemaphore(2 * turns), storing: sched.NewSemaphore(2 * turns), recalling: sched.NewSemaphore(turns),
 	}
 	progressMethod.Handle(cfg.Control.Router().Network(), s.serveProgress)
+	handOverMethod.Handle(cfg.Control.Router().Network(), s.serveHandOver)
 	cfg.Metrics.MustRegister(collector{s})
 	return s
 }
@@ -105,6 +106,19 @@ func (s *Service) group(id cluster.GroupID) *group {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.groups[id]
+}
+
+// watcher returns a group's local replica, if that leads or any will do.
+func (s *Service) watcher(id cluster.GroupID, anyReplica bool) (home.Watcher, error) {
+	for _, w := range s.Home.Watchers() {
+		if w.Group == id && anyReplica {
+			return w, nil
+		} else if w.Group == id {
+			_, err := w.Term()
+			return w, err
+		}
+	}
+	return home.Watcher{}, cluster.NotLeading(id, 0)
 }
 
 // Watch has a group log the rules as they are now. It is home.Config.WatchRules.

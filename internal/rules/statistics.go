@@ -29,8 +29,10 @@ func (r *round) liveStatistics(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if conflicts, err := r.insert(ctx, results); err != nil || !conflicts {
-			return err
+		if !r.mayBeStored() {
+			if conflicts, err := r.insert(ctx, results); err != nil || !conflicts {
+				return err
+			}
 		}
 		return r.record(ctx, results)
 	})

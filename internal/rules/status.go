@@ -31,30 +31,27 @@ var (
 )
 
 func (s *Service) serveProgress(_ context.Context, req *progressRequest) (*progressReply, error) {
-	for _, w := range s.Home.Watchers() {
-		if w.Group != req.Group {
-			continue
-		}
-		if _, err := w.Term(); err != nil && !req.AnyReplica {
-			return nil, err
-		}
-		reply := &progressReply{s.progressIn(w)}
-		for i := 0; i < len(reply.Rules) && req.Alerts; i++ {
-			p := &reply.Rules[i]
-			open, _ := w.State.Alerts(p.Name)
-			for _, h := range open {
-				p.Alerts = append(p.Alerts, openAlert{h, w.State.WatchedNames(p.Name, h.Device)})
-			}
-		}
-		return reply, nil
+	w, err := s.watcher(req.Group, req.AnyReplica)
+	if err != nil {
+		return nil, err
 	}
-	return nil, cluster.NotLeading(req.Group, 0)
+	watches := w.State.Watches()
+	reply := &progressReply{s.progressIn(w, watches)}
+	for i := 0; i < len(reply.Rules) && req.Alerts; i++ {
+		p := &reply.Rules[i]
+		open, _ := w.State.Alerts(p.Name)
+		for _, h := range open {
+			h.Since = shownSince(&watches[i].Spec, h.Since)
+			p.Alerts = append(p.Alerts, openAlert{h, w.State.WatchedNames(p.Name, h.Device)})
+		}
+	}
+	return reply, nil
 }
 
 // progressIn returns what a local replica knows of each rule.
-func (s *Service) progressIn(w home.Watcher) (all []progress) {
+func (s *Service) progressIn(w home.Watcher, watches []state.WatchSummary) (all []progress) {
 	now := s.Runtime.Wall()
-	for _, sum := range w.State.Watches() {
+	for _, sum := range watches {
 		p := progress{Name: sum.Spec.Name, ID: sum.Spec.ID, State: rule.OK, Open: sum.Open, LagNanos: lagOf(&sum, now.UnixNano())}
 		failure, unsent := s.group(w.Group).failures(p.Name)
 		if c := s.catalog.Load(); c != nil && c.named(p.Name) != nil {
@@ -214,13 +211,16 @@ func (s *Service) Alerts(ctx context.Context) ([]rule.Open, error) {
 	}
 	all := []rule.Open{}
 	c, err := s.latestCatalog(ctx)
-	if err != nil && !s.Control.Topology().HasRules || err == nil && len(c.programs) == 0 || s.isIdle() {
+	if err != nil { // it only tells which rules have just been deleted
+		c = new(catalog)
+	} else if !s.Control.Topology().HasRules {
 		return all, nil
-	} else if err != nil {
-		return nil, err
+	}
+	if !s.Control.Topology().Has(cluster.Version7) {
+		return all, nil
 	}
 	type found struct {
-		*program
+		Name string
 		openAlert
 	}
 	var open []found
@@ -231,8 +231,8 @@ func (s *Service) Alerts(ctx context.Context) ([]rule.Open, error) {
 		}
 		for _, in := range reply.Rules {
 			for _, a := range in.Alerts {
-				if p := c.named(in.Name); p != nil && !p.Deleted && mayRead(caller, a) {
-					open = append(open, found{p, a})
+				if p := c.named(in.Name); (p == nil || !p.Deleted) && mayRead(caller, a) {
+					open = append(open, found{in.Name, a})
 				}
 			}
 		}
@@ -247,7 +247,7 @@ func (s *Service) Alerts(ctx context.Context) ([]rule.Open, error) {
 			fields = append(fields, series.Field(name))
 		}
 		slices.Sort(fields)
-		all = append(all, rule.Open{Rule: a.Name, Labels: labelsOf(a.Holding.Device), Since: a.shownSince(a.Holding.Since), Fields: slices.Compact(fields)})
+		all = append(all, rule.Open{Rule: a.Name, Labels: labelsOf(a.Holding.Device), Since: a.Holding.Since, Fields: slices.Compact(fields)})
 	}
 	return all, nil
 }

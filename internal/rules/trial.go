@@ -113,7 +113,7 @@ func (t *trial) findEpisodes(ctx context.Context, batch []job, day rule.Span) er
 				continue
 			}
 			if t.EpisodeCount++; len(t.Episodes) < trialEpisodes {
-				t.Episodes = append(t.Episodes, rule.Episode{Labels: labelsOf(j.device), Start: max(t.shownSince(s.From), day.From), End: s.To})
+				t.Episodes = append(t.Episodes, rule.Episode{Labels: labelsOf(j.device), Start: max(shownSince(&t.spec, s.From), day.From), End: s.To})
 			}
 		}
 	}

@@ -143,6 +143,146 @@ func (z *Ended) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Given) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Device)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0001 := range z.Names {
+		o = msgp.AppendString(o, z.Names[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0002 := range z.Spans {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.Spans[za0002].From)
+		o = msgp.AppendInt64(o, z.Spans[za0002].To)
+	}
+	o, err = z.Holding.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holding")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Given) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Device, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Device")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if cap(z.Names) >= int(zb0002) {
+			z.Names = (z.Names)[:zb0002]
+		} else {
+			z.Names = make([]string, zb0002)
+		}
+		for za0001 := range z.Names {
+			z.Names[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans")
+			return
+		}
+		if cap(z.Spans) >= int(zb0003) {
+			z.Spans = (z.Spans)[:zb0003]
+		} else {
+			z.Spans = make([]Span, zb0003)
+		}
+		for za0002 := range z.Spans {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Spans[za0002].From, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0002, "From")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Spans[za0002].To, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0002, "To")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Holding.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holding")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Given) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Device) + msgp.ArrayHeaderSize
+	for za0001 := range z.Names {
+		s += msgp.StringPrefixSize + len(z.Names[za0001])
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + z.Holding.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -307,8 +447,8 @@ func (z *Mark) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendBool(o, z.Live)
 	o = msgp.AppendInt64(o, z.LiveFrom)
@@ -356,6 +496,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt(o, z.HandedOver)
 	return
 }
 
@@ -518,6 +659,14 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HandedOver, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HandedOver")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -556,6 +705,7 @@ func (z *Report) Msgsize() (s int) {
 	for za0006 := range z.Ended {
 		s += z.Ended[za0006].Msgsize()
 	}
+	s += msgp.IntSize
 	return
 }
 
@@ -631,7 +781,7 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.Every)
-	o = msgp.AppendBool(o, z.History)
+	o = msgp.AppendBool(o, z.Silence)
 	return
 }
 
@@ -702,9 +852,9 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.History, bts, err = msgp.ReadBoolBytes(bts)
+		z.Silence, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "History")
+			err = msgp.WrapError(err, "Silence")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -914,9 +1064,9 @@ func (z *Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 11
 	// string "Spec"
-	o = append(o, 0x89, 0xa4, 0x53, 0x70, 0x65, 0x63)
+	o = append(o, 0x8b, 0xa4, 0x53, 0x70, 0x65, 0x63)
 	o, err = z.Spec.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spec")
@@ -931,6 +1081,9 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Horizon"
 	o = append(o, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
 	o = msgp.AppendInt64(o, z.Horizon)
+	// string "Reached"
+	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+	o = msgp.AppendInt64(o, z.Reached)
 	// string "Fresh"
 	o = append(o, 0xa5, 0x46, 0x72, 0x65, 0x73, 0x68)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Fresh)))
@@ -981,6 +1134,16 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "Given"
+	o = append(o, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x6e)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Given)))
+	for za0006 := range z.Given {
+		o, err = z.Given[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Given", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -1024,6 +1187,12 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Horizon, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Horizon")
+				return
+			}
+		case "Reached":
+			z.Reached, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached")
 				return
 			}
 		case "Fresh":
@@ -1121,6 +1290,25 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Given":
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Given")
+				return
+			}
+			if cap(z.Given) >= int(zb0007) {
+				z.Given = (z.Given)[:zb0007]
+			} else {
+				z.Given = make([]Given, zb0007)
+			}
+			for za0006 := range z.Given {
+				bts, err = z.Given[za0006].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Given", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1135,7 +1323,7 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Watch) Msgsize() (s int) {
-	s = 1 + 5 + z.Spec.Msgsize() + 6 + msgp.Uint64Size + 4 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize
+	s = 1 + 5 + z.Spec.Msgsize() + 6 + msgp.Uint64Size + 4 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Fresh {
 		s += z.Fresh[za0001].Msgsize()
 	}
@@ -1154,6 +1342,10 @@ func (z *Watch) Msgsize() (s int) {
 	s += 6 + msgp.ArrayHeaderSize
 	for za0005 := range z.Ended {
 		s += z.Ended[za0005].Msgsize()
+	}
+	s += 6 + msgp.ArrayHeaderSize
+	for za0006 := range z.Given {
+		s += z.Given[za0006].Msgsize()
 	}
 	return
 }

@@ -200,6 +200,7 @@ func TestAnOutageClosesNoAlertAndMakesNothingSilent(t *testing.T) {
 		open := map[string]int64{"hot P0": last, "silent P0": last}
 		r.Await(10*time.Second, r.hasAlerts(open))
 
+		r.Sleep(2 * time.Second) // for every node to hear of the rules
 		left := r.Machines[r.World.Rand.IntN(3)]
 		for _, m := range r.Machines {
 			if m != left {

@@ -50,9 +50,12 @@ func (w Watcher) RefusesWrites() bool {
 
 // Commit returns once every fresh snapshot has the entry. So it takes all that a write does.
 func (w Watcher) Commit(ctx context.Context, entry state.Entry) error {
-	index, _, err := w.r.propose(ctx, entry, nil)
+	index, result, err := w.r.propose(ctx, entry, nil)
 	if err != nil {
 		return err
+	}
+	if result.Stale {
+		return cluster.Errorf(cluster.Overloaded, "group %d has changed meanwhile", w.Group)
 	}
 	return w.r.makeFinal(ctx, index)
 }

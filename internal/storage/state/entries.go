@@ -410,6 +410,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Replace)
 	case kindWatch:
 		e = new(Watch)
+	case kindHandOver:
+		e = new(HandOver)
 	case kindEvaluate:
 		e = new(Evaluate)
 	case kindCopy:

@@ -89,7 +89,7 @@ func (s *State) disown(e *Split, split cluster.Split) {
 		return
 	}
 	s.closeJobs(func(uint64) bool { return true })
-	s.regroupWatches(func(device string) bool { return cluster.HomeOf(device, s.Modulus) == s.group }, func(string) bool { return false })
+	s.splitWatches()
 	eraser := s.newEraser(math.MinInt64, math.MaxInt64)
 	for r := range s.eachSeries {
 		if !s.owns(r.device) {

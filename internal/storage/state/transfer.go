@@ -173,6 +173,7 @@ func (e *Settle) apply(s *State, _ []byte) *Result {
 	}
 	t := s.openTransit()
 	succeeded := t != nil && e.Homes.Generation() >= t.Round.Number
+	s.transferWatches(t, e.Homes)
 	// The heir of an override may have given devices away without knowing it.
 	if erased := s.eraseStrangers(e.Homes); succeeded && s.Halted || erased && (t == nil || succeeded) {
 		s.GaveIn = e.Homes.Generation()
@@ -190,8 +191,6 @@ func (e *Settle) apply(s *State, _ []byte) *Result {
 		t.Until, t.Deletes = s.Applied, nil
 	}
 	s.Round, s.Halted, s.RoundsEnded = 0, false, e.Ended
-	s.regroupWatches(func(device string) bool { return e.Homes.Of(device) == s.group },
-		func(device string) bool { return t != nil && t.Round.Before.Of(device) != s.group })
 	s.transfers.placed = e.Homes.Placed
 	s.enterGeneration(e.Homes.Generation())
 	s.forgetTransits()

@@ -38,15 +38,18 @@ type watch struct {
 	series, devices []selector.Filter // the latter leave out what the former say of names
 
 	round                 uint64
-	due, horizon          int64
+	due, horizon, reached int64
 	fresh, taken, backlog rule.Marks
 	holdings              map[string]rule.Holding
 	ended                 map[string]rule.Span
+	given                 []rule.Given // replace it rather than change it
 }
+
+func (w *watch) allMarks() [3]rule.Marks { return [...]rule.Marks{w.fresh, w.taken, w.backlog} }
 
 func newWatch(stored *rule.Watch) *watch {
 	w := &watch{
-		spec: stored.Spec, round: stored.Round, due: stored.Due, horizon: stored.Horizon,
+		spec: stored.Spec, round: stored.Round, due: stored.Due, horizon: stored.Horizon, reached: stored.Reached, given: stored.Given,
 		fresh: rule.MarksOf(stored.Fresh), taken: rule.MarksOf(stored.Taken), backlog: rule.MarksOf(stored.Backlog),
 		holdings: map[string]rule.Holding{}, ended: map[string]rule.Span{},
 	}
@@ -67,7 +70,7 @@ func newWatch(stored *rule.Watch) *watch {
 
 func (w *watch) stored() rule.Watch {
 	return rule.Watch{
-		Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon,
+		Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon, Reached: w.reached, Given: w.given,
 		Fresh: w.fresh.List(), Taken: w.taken.List(), Backlog: w.backlog.List(), Holdings: w.listHoldings(), Ended: w.listEnded(),
 	}
 }
@@ -149,9 +152,9 @@ func (e *Watch) apply(s *State, _ []byte) *Result {
 	for _, spec := range e.Specs {
 		w := ws.named(spec.Name)
 		if w == nil || w.spec.ID != spec.ID {
-			anew := rule.Watch{Spec: spec, Due: math.MinInt64, Horizon: math.MinInt64}
+			anew := rule.Watch{Spec: spec, Due: math.MinInt64, Horizon: math.MinInt64, Reached: math.MinInt64}
 			if w != nil && spec.Every == 0 {
-				anew.Holdings, anew.Ended = w.listHoldings(), w.listEnded()
+				anew.Holdings, anew.Ended, anew.Given = w.listHoldings(), w.listEnded(), w.given
 			}
 			w = newWatch(&anew)
 		}
@@ -206,6 +209,7 @@ func (w *watch) report(r *rule.Report) {
 			w.taken.Remove(device, rule.Span{From: r.LiveFrom, To: math.MaxInt64})
 		}
 	}
+	w.given = w.given[min(r.HandedOver, len(w.given)):]
 	for _, m := range r.Done {
 		w.taken.Remove(m.Device, m.Span)
 	}
@@ -258,6 +262,7 @@ func (s *State) advance(w *watch, a *rule.Advance) {
 				marks.Remove(device, rule.Span{From: a.Horizon, To: math.MaxInt64})
 			}
 		}
+		w.reached = max(w.reached, w.horizon)
 	}
 	w.round, w.due, w.horizon = s.Applied, min(w.due, a.Horizon), a.Horizon
 }

@@ -3,12 +3,13 @@ package state
 import "github.com/shardline/shardline/internal/model/rule"
 
 //go:generate go tool msgp -file watch_entries.go -o watch_entries_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Watch Evaluate
+//msgp:vartuple Watch Evaluate HandOver
 
-// Both need cluster.Version7.
+// They need cluster.Version7.
 const (
 	kindWatch    byte = 80
 	kindEvaluate byte = 81
+	kindHandOver byte = 82
 )
 
 // Watch sets the rules whose progress the group keeps. One whose ID has changed begins anew, but keeps its alerts.
@@ -24,6 +25,13 @@ type Evaluate struct {
 	Steps  []rule.Step
 }
 
+// HandOver brings what other groups had left to do for a rule, on devices that were this one's at index Checked.
+type HandOver struct {
+	Checked uint64
+	Name    string
+	Devices []rule.Given
+}
+
 type storedWatches struct {
 	Version uint64
 	Watches []rule.Watch
@@ -34,3 +42,4 @@ type storedWatches struct {
 
 func (*Watch) kind() byte    { return kindWatch }
 func (*Evaluate) kind() byte { return kindEvaluate }
+func (*HandOver) kind() byte { return kindHandOver }

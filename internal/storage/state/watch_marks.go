@@ -1,7 +1,6 @@
 package state
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -122,7 +121,7 @@ func (s *State) extent(r *record) rule.Span {
 // addHistory puts a device's points in the backlog. The value of an alert's last point holds on.
 func (s *State) addHistory(w *watch, d *device, horizon int64) {
 	for _, r := range d.series {
-		if !w.spec.History || !w.reads(r) {
+		if w.spec.Silence || !w.reads(r) {
 			continue
 		}
 		all := s.extent(r)
@@ -133,25 +132,6 @@ func (s *State) addHistory(w *watch, d *device, horizon int64) {
 	}
 }
 
-// regroupWatches follows a split or a transfer. What the group has gained is evaluated anew.
-func (s *State) regroupWatches(isOwn, isGained func(device string) bool) {
-	for _, w := range s.watches.all {
-		for _, marks := range []rule.Marks{w.fresh, w.taken, w.backlog} {
-			maps.DeleteFunc(marks, func(device string, _ []rule.Span) bool { return !isOwn(device) })
-		}
-		maps.DeleteFunc(w.holdings, func(device string, _ rule.Holding) bool { return !isOwn(device) })
-		if w.round == 0 {
-			continue
-		}
-		w.round = s.Applied // the round under way may be about other devices
-		for d := range s.eachWatched(w) {
-			if isGained(d.key) {
-				s.addHistory(w, d, w.horizon)
-			}
-		}
-	}
-}
-
 // isMarked keeps a device's series in the index, since only their names lead to their results.
 func (s *State) isMarked(d *device) bool {
 	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.earliestMark(d.key) < math.MaxInt64 })
@@ -159,7 +139,7 @@ func (s *State) isMarked(d *device) bool {
 
 func (w *watch) earliestMark(device string) int64 {
 	earliest := int64(math.MaxInt64)
-	for _, marks := range [...]rule.Marks{w.fresh, w.taken, w.backlog} {
+	for _, marks := range w.allMarks() {
 		if spans := marks[device]; len(spans) > 0 {
 			earliest = min(earliest, spans[0].From)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // WatchSummary is a rule.Watch with its lists counted.
@@ -14,7 +15,7 @@ type WatchSummary struct {
 	Round        uint64
 	Due, Horizon int64
 	// Of devices.
-	Fresh, Taken, Backlog, Open, Ended int
+	Fresh, Taken, Backlog, Open, Ended, Given int
 }
 
 // Watches returns a summary of each rule's progress.
@@ -24,10 +25,15 @@ func (s *State) Watches() (all []WatchSummary) {
 	for _, w := range s.watches.all {
 		sum := WatchSummary{
 			Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon,
-			Fresh: len(w.fresh), Taken: len(w.taken), Backlog: len(w.backlog), Ended: len(w.ended),
+			Fresh: len(w.fresh), Taken: len(w.taken), Backlog: len(w.backlog), Ended: len(w.ended), Given: len(w.given),
 		}
 		for _, h := range w.holdings {
 			if h.Open {
+				sum.Open++
+			}
+		}
+		for _, g := range w.given {
+			if g.Holding.Open && !w.holdings[g.Device].Open {
 				sum.Open++
 			}
 		}
@@ -51,7 +57,13 @@ func (s *State) Alerts(name string) (open []rule.Holding, ended []rule.Ended) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if w := s.watches.named(name); w != nil {
-		return slices.DeleteFunc(w.listHoldings(), func(h rule.Holding) bool { return !h.Open }), w.listEnded()
+		open = w.listHoldings()
+		for _, g := range w.given {
+			if !w.holdings[g.Device].Open {
+				open = append(open, g.Holding)
+			}
+		}
+		return slices.DeleteFunc(open, func(h rule.Holding) bool { return !h.Open }), w.listEnded()
 	}
 	return nil, nil
 }
@@ -80,14 +92,19 @@ func (s *State) WatchedDevices(name string) (devices []series.Device, _ error) {
 }
 
 // WatchedNames returns those of a device's series that a rule reads, but for stale markers.
-func (s *State) WatchedNames(name string, key series.Device) (names []string) {
+func (s *State) WatchedNames(name string, key series.Device) []string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if w, d := s.watches.named(name), s.index.devices[key]; w != nil && d != nil {
-		for _, r := range d.series {
-			if !series.IsStale(r.name) && w.reads(r) {
-				names = append(names, r.name)
-			}
+		return w.namesOn(d)
+	}
+	return nil
+}
+
+func (w *watch) namesOn(d *device) (names []string) {
+	for _, r := range d.series {
+		if !series.IsStale(r.name) && w.reads(r) {
+			names = append(names, r.name)
 		}
 	}
 	return names
@@ -102,4 +119,51 @@ func (s *State) IntactFrom(name series.Series, every int64) int64 {
 		return s.intactFrom(r, every)
 	}
 	return math.MaxInt64
+}
+
+// Unsealed is some points of a device's series. Its zero value is ready, and reuse avoids allocation.
+type Unsealed struct {
+	Columns   []Column // with only T and V
+	Lacking   bool     // the device does not have all those series
+	selection head.Selection
+}
+
+// ReadUnsealed reads the points that some series of a device now have in [first, last]. It fails if files may have any.
+func (s *State) ReadUnsealed(into *Unsealed, key series.Device, names []string, first, last int64) (ok bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	d := s.index.devices[key]
+	if d == nil || d.shelved.meets(first, last) {
+		return false
+	}
+	into.Columns = slices.Grow(into.Columns[:0], len(names))[:len(names)]
+	into.Lacking = false
+	into.selection.Reset()
+	into.selection.Aim(first, last, math.MaxUint64)
+	for i, name := range names {
+		col := &into.Columns[i]
+		col.T, col.V = col.T[:0], col.V[:0]
+		if place := s.index.place(d, name); place < 0 {
+			into.Lacking = true
+		} else {
+			r := d.series[place]
+			if r.hasRun(first, last, func(run run) bool { return run.file.live() }) {
+				return false
+			}
+			into.selection.Of(&r.head)
+			col.T, col.V = append(col.T, into.selection.T...), append(col.V, into.selection.V...)
+		}
+	}
+	return true
+}
+
+// HasWatchedPoint reports whether a series that a rule reads on a device surely has a point in [first, last].
+func (s *State) HasWatchedPoint(name string, key series.Device, first, last int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	w, d := s.watches.named(name), s.index.devices[key]
+	rd := reading{s: s, index: s.Applied, lastSeal: s.LastSeal, sel: &Selection{First: first, Last: last}}
+	return w != nil && d != nil && first <= last && slices.ContainsFunc(d.series, func(r *record) bool {
+		return !series.IsStale(r.name) && w.reads(r) && rd.surelyHasPoints(r)
+	})
 }
