@@ -124,3 +124,8 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot use its changed tokens or certificate, and keeps the old ones."}
+      - alert: ShardlineRuleFails
+        expr: max by (job, rule) (shardline_rule_cannot_evaluate + shardline_rule_cannot_notify) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The rule {{ $labels.rule }} cannot be evaluated, or reaches no Alertmanager. See shardline rule list."}

@@ -235,3 +235,12 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="ShardlineCertificateExpiring"}', value: 1}, {labels: '{alertname="ShardlineCredentialsUnusable"}', value: 1}]
+  - name: a rule fails
+    interval: 1m
+    input_series:
+      - {series: 'shardline_rule_cannot_evaluate{job="shardline",instance="a",rule="hot"}', values: 1x10}
+      - {series: 'shardline_rule_cannot_notify{job="shardline",instance="a",rule="hot"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="ShardlineRuleFails"}', value: 1}]

@@ -630,6 +630,92 @@ paths:
           description: The board has another version. Get it to see who changed it.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/alerts:
+    get:
+      operationId: listAlerts
+      summary: List the open alerts whose fields the caller may read
+      responses:
+        "200":
+          description: By rule, and then by labels.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [alerts]
+                properties:
+                  alerts:
+                    type: array
+                    items:
+                      type: object
+                      required: [rule, labels, since, fields]
+                      properties:
+                        rule: {type: string}
+                        labels: {type: object, additionalProperties: {type: string}}
+                        since: {type: integer, format: int64, description: "When the condition began to hold, or the last point before a silence."}
+                        fields: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/rules:
+    get:
+      operationId: listRules
+      summary: Show each rule's state and lag
+      responses:
+        "200":
+          description: By name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules]
+                properties:
+                  rules:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, kind, owner, state, lag_ns, open]
+                      properties:
+                        name: {type: string}
+                        kind: {type: string, enum: [alert, store]}
+                        owner: {type: string}
+                        state: {type: string, enum: [ok, idle, catching up, cannot notify, cannot evaluate]}
+                        reason: {type: string}
+                        lag_ns: {type: integer, format: int64}
+                        open: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: applyRules
+      summary: Store or replace all rules of a file, or none
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [file], properties: {file: {type: string, description: The YAML.}, dry_run: {type: boolean}}}
+      responses:
+        "200":
+          description: What came of each. With dry_run, trial says what it would have done since yesterday.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules]
+                properties:
+                  rules:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, change]
+                      properties: {name: {type: string}, change: {type: string, enum: [created, replaced, unchanged]}, trial: {type: object}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/rules/{name}:
+    delete:
+      operationId: deleteRule
+      summary: End a rule, and close its alerts
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: It has ended.
+          content: {application/json: {schema: {type: object, properties: {name: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /health:
     get:
       operationId: health

@@ -31,7 +31,10 @@ func TestAlertsFire(t *testing.T) {
 }
 
 func TestAlertsAreTestedAndNameRealMetrics(t *testing.T) {
-	rules, tests, metrics := string(must(os.ReadFile(alertRules))), string(must(os.ReadFile(alertTests))), newSite(t, 1).metrics(0)
+	s := newSite(t, 1)
+	s.shardline("rule", "apply", s.save("rules.yaml", "rules: [{name: silent, alert: {series: power, silent_for: 1m}}]"))
+	s.awaitText(func() string { return s.metrics(0) }, `rule="silent"`)
+	rules, tests, metrics := string(must(os.ReadFile(alertRules))), string(must(os.ReadFile(alertTests))), s.metrics(0)
 	for _, name := range regexp.MustCompile(`Shardline[A-Z]\w+`).FindAllString(rules, -1) {
 		if !strings.Contains(tests, `"`+name+`"`) {
 			t.Errorf("no test makes %s fire", name)

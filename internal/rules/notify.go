@@ -65,7 +65,7 @@ func (g *group) notify(ctx context.Context) {
 
 // send returns the ended alerts that need not be sent again.
 func (g *group) send(ctx context.Context, p *program, told *notified) ([]rule.Ended, error) {
-	open, ended := g.State.Alerts(p.Name)
+	open, _, ended := g.State.Alerts(p.Name) // those that it has given away may have closed by now
 	now, started := g.Runtime.Wall(), g.Runtime.Now()
 	if p.Notify == "" || p.Deleted && now.UnixNano()-p.Changed > int64(alertLife) {
 		return ended, nil

@@ -54,10 +54,10 @@ type screened struct {
 	round uint64 // the last that has seen it
 	// No episode reaches this time or a later one.
 	quietFrom int64
-	// carried has the last value of each input before the anchor, or NaN. It is nil if those are not known. The anchor stays
+	// carried has the last value of each input before carriedTo, or NaN. It is nil if those are not known. That time stays
 	// behind the horizon by the slack, which follows how late the device's points come.
-	carried       []float64
-	anchor, slack int64
+	carried          []float64
+	carriedTo, slack int64
 }
 
 // screenFor returns the task's, which is new if the old one may be out of date.
@@ -100,25 +100,25 @@ func (a *alerting) isQuiet(device series.Device, from int64, changed bool) bool 
 	if a.inDoubt {
 		due = a.watch.Due
 	}
-	if changed || from < d.anchor || d.carried == nil || !a.group.State.ReadUnsealed(&s.points, device, s.inputs, d.anchor, a.horizon-1) {
-		d.carried, d.anchor = nil, due-1<<bits.Len64(uint64(d.slack)) // so that few queries serve all devices
+	if changed || from < d.carriedTo || d.carried == nil || !a.group.State.ReadUnsealed(&s.points, device, s.inputs, d.carriedTo, a.horizon-1) {
+		d.carried, d.carriedTo = nil, due-1<<bits.Len64(uint64(d.slack)) // so that few queries serve all devices
 		return false
 	}
-	return s.isFalse(a.derived.Expr, d, from, max(due-d.slack, d.anchor)) && from > d.quietFrom
+	return s.isFalse(a.derived.Expr, d, from, max(due-d.slack, d.carriedTo)) && from > d.quietFrom
 }
 
-// isFalse goes through the points that have been read, and moves the device's anchor.
-func (s *screen) isFalse(expr formula.Formula, d *screened, from, anchor int64) bool {
+// isFalse goes through the points that have been read, and carries the values on to a time.
+func (s *screen) isFalse(expr formula.Formula, d *screened, from, to int64) bool {
 	for i := range s.inputs {
 		s.at[i], s.row[i], s.columns[i] = 0, d.carried[i], s.columns[i][:0]
 	}
-	d.anchor = anchor
+	d.carriedTo = to
 	isKnown := true
 	for t := int64(math.MinInt64); t < math.MaxInt64; {
 		next := int64(math.MaxInt64)
 		for i, column := range s.points.Columns {
 			if k := s.at[i]; k < len(column.T) && column.T[k] == t {
-				if s.at[i], s.row[i] = k+1, column.V[k]; t < anchor {
+				if s.at[i], s.row[i] = k+1, column.V[k]; t < to {
 					d.carried[i] = column.V[k]
 				}
 			}
@@ -170,7 +170,7 @@ func (s *screen) addRow() bool {
 
 // learn follows the queries about some devices, so that the next round can screen them.
 func (a *alerting) learn(ctx context.Context, findings []finding) error {
-	byAnchor := map[int64][]series.Series{}
+	byTime := map[int64][]series.Series{}
 	for _, f := range findings {
 		d := a.screen.devices[f.device]
 		d.quietFrom = min(d.quietFrom, f.From)
@@ -180,17 +180,17 @@ func (a *alerting) learn(ctx context.Context, findings []finding) error {
 			}
 		}
 		for i := 0; i < len(a.screen.inputs) && d.carried == nil; i++ {
-			byAnchor[d.anchor] = append(byAnchor[d.anchor], series.Series{Name: a.screen.inputs[i], Device: f.device})
+			byTime[d.carriedTo] = append(byTime[d.carriedTo], series.Series{Name: a.screen.inputs[i], Device: f.device})
 		}
 	}
-	for _, anchor := range slices.Sorted(maps.Keys(byAnchor)) {
+	for _, to := range slices.Sorted(maps.Keys(byTime)) {
 		last := map[series.Series]float64{}
-		err := a.aggregate(ctx, byAnchor[anchor], rule.Span{From: math.MinInt64, To: anchor}, chart.Aggregation{Functions: chart.SetOf(chart.Last)},
+		err := a.aggregate(ctx, byTime[to], rule.Span{From: math.MinInt64, To: to}, chart.Aggregation{Functions: chart.SetOf(chart.Last)},
 			func(answer *chart.Aggregates, row chart.Row) { last[row.Series] = answer.Values[chart.Last][row.From] })
 		if err != nil {
 			return err
 		}
-		for _, name := range byAnchor[anchor] {
+		for _, name := range byTime[to] {
 			v, has := last[name]
 			if !has {
 				v = math.NaN()

@@ -39,8 +39,8 @@ func (s *Service) serveProgress(_ context.Context, req *progressRequest) (*progr
 	reply := &progressReply{s.progressIn(w, watches)}
 	for i := 0; i < len(reply.Rules) && req.Alerts; i++ {
 		p := &reply.Rules[i]
-		open, _ := w.State.Alerts(p.Name)
-		for _, h := range open {
+		open, given, _ := w.State.Alerts(p.Name)
+		for _, h := range append(open, given...) {
 			h.Since = shownSince(&watches[i].Spec, h.Since)
 			p.Alerts = append(p.Alerts, openAlert{h, w.State.WatchedNames(p.Name, h.Device)})
 		}

@@ -52,20 +52,21 @@ func (s *State) Watch(name string) (progress rule.Watch) {
 	return progress
 }
 
-// Alerts returns those of a rule that are open, and those whose end has yet to be sent.
-func (s *State) Alerts(name string) (open []rule.Holding, ended []rule.Ended) {
+// Alerts returns those of a rule that are open on the group's devices, those that it has yet to hand over, and those whose end
+// has yet to be sent.
+func (s *State) Alerts(name string) (open, given []rule.Holding, ended []rule.Ended) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if w := s.watches.named(name); w != nil {
-		open = w.listHoldings()
-		for _, g := range w.given {
-			if !w.holdings[g.Device].Open {
-				open = append(open, g.Holding)
-			}
-		}
-		return slices.DeleteFunc(open, func(h rule.Holding) bool { return !h.Open }), w.listEnded()
+	w := s.watches.named(name)
+	if w == nil {
+		return nil, nil, nil
 	}
-	return nil, nil
+	for _, g := range w.given {
+		if g.Holding.Open && !w.holdings[g.Device].Open {
+			given = append(given, g.Holding)
+		}
+	}
+	return slices.DeleteFunc(w.listHoldings(), func(h rule.Holding) bool { return !h.Open }), given, w.listEnded()
 }
 
 // Outages returns the times at which the group may have refused writes, and the last at which it evaluated alerts, or zero.
