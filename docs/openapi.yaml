@@ -1062,6 +1062,8 @@ components:
                   p75: *results
                   p90: *results
                   p95: *results
+                  stddev: *results
+                  mean_angle: *results
                   min: *results
                   min_t: &found {type: array, items: {type: integer, nullable: true, format: int64}}
                   max: *results

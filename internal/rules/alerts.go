@@ -120,7 +120,7 @@ func (a *alerting) findStarts(ctx context.Context, findings []finding) error {
 		var batch []*finding
 		for i := range findings {
 			f := &findings[i]
-			if !f.partial || a.isEpisode(rule.Span{From: f.spans[0].From, To: f.From}) && a.Runtime.Now() > a.deadline {
+			if !f.partial || !a.isUndecided(f) && a.Runtime.Now() > a.deadline {
 				continue
 			}
 			if len(batch) == 0 || f.spans[0].From == batch[0].spans[0].From {
@@ -130,23 +130,50 @@ func (a *alerting) findStarts(ctx context.Context, findings []finding) error {
 		if len(batch) == 0 {
 			return nil
 		}
-		jobs, to := make([]job, len(batch)), batch[0].spans[0].From
-		for i, f := range batch {
-			jobs[i] = f.job
-		}
-		step := max(int64(min(uint64(a.horizon-to), math.MaxInt64)), int64(time.Minute), a.Alert.For)
-		within := rule.Span{From: rule.Shift(to, -step), To: to}
-		found, err := a.holds(ctx, jobs, within)
-		if err != nil {
-			return err
-		}
-		for _, f := range batch {
-			if own := found[f.device]; len(own) > 0 && own[len(own)-1].To == to {
-				f.spans[0].From, f.known = own[len(own)-1].From, false
+		if slices.ContainsFunc(batch, a.isUndecided) {
+			if err := a.stepBack(ctx, batch, max(a.Alert.For, int64(time.Minute))); err != nil {
+				return err
 			}
-			f.partial = f.spans[0].From == within.From && within.From > math.MinInt64
+			continue
+		}
+		step := max(int64(min(uint64(a.horizon-batch[0].spans[0].From), math.MaxInt64)), int64(time.Minute))
+		if a.task.lookBack > 0 {
+			step = min(step, a.task.lookBack)
+		}
+		brief, cancel := a.Runtime.WithTimeout(ctx, roundTime)
+		err := a.stepBack(brief, batch, step)
+		if cancel(); err != nil {
+			a.task.lookBack, a.deadline = max(step/4, int64(time.Minute)), 0
+		} else {
+			a.task.lookBack = rule.Shift(a.task.lookBack, a.task.lookBack/8)
 		}
 	}
+}
+
+// isUndecided reports whether a partial span may not have been an episode yet when its job's began.
+func (a *alerting) isUndecided(f *finding) bool {
+	return !a.isEpisode(rule.Span{From: f.spans[0].From, To: f.From})
+}
+
+// stepBack lengthens partial spans that all have one start.
+func (a *alerting) stepBack(ctx context.Context, batch []*finding, step int64) error {
+	jobs, to := make([]job, len(batch)), batch[0].spans[0].From
+	for i, f := range batch {
+		jobs[i] = f.job
+	}
+	within := rule.Span{From: rule.Shift(to, -step), To: to}
+	found, err := a.holds(ctx, jobs, within)
+	if err != nil {
+		return err
+	}
+	for _, f := range batch {
+		if own := found[f.device]; len(own) > 0 && own[len(own)-1].To == to {
+			f.spans[0].From = own[len(own)-1].From
+		}
+		f.known = false // so its start is stored
+		f.partial = f.spans[0].From == within.From && within.From > math.MinInt64
+	}
+	return nil
 }
 
 // conclude reports a device's alert, and returns its episodes unless the stored ones are surely right.
@@ -190,7 +217,7 @@ func (r *round) reportHolding(was, now rule.Holding, all []rule.Span) {
 		r.report.Holdings = append(r.report.Holdings, now)
 	}
 	if was.Open && !now.Open && r.Notify != "" {
-		end := r.horizon
+		end := r.watch.Due
 		if len(all) > 0 {
 			end = all[0].To
 		}

@@ -124,8 +124,8 @@ func (s *Service) admit(ctx context.Context, c *catalog, caller *access.Caller, 
 			return nil, nil, fmt.Errorf("line %d: %w: only an admin may set notify", d.notifyLine, accounts.ErrForbidden)
 		case old != nil && !mayChange(caller, old) && (!old.Deleted || len(old.Wrote) > 0):
 			return nil, nil, fmt.Errorf("line %d: %w: another's rule is named %s", d.line, accounts.ErrForbidden, d.Name)
-		case len(others) == maxRules:
-			return nil, nil, refuse(d.line, "a cluster may have %d rules", maxRules)
+		case len(others) >= maxRules || !caller.IsAdmin && countOwn(caller, others) >= maxOwnRules:
+			return nil, nil, refuse(d.line, "a cluster may have %d rules, and a token that is no admin's %d", maxRules, maxOwnRules)
 		}
 		r, change := s.succeed(old, d.Rule, caller)
 		p := compile(&r, s.Control.Topology().Metadata)
@@ -140,6 +140,15 @@ func (s *Service) admit(ctx context.Context, c *catalog, caller *access.Caller, 
 		programs, others, results = append(programs, p), append(others, p), append(results, rule.Applied{Name: p.Name, Change: change})
 	}
 	return programs, results, nil
+}
+
+func countOwn(caller *access.Caller, programs []*program) (own int) {
+	for _, p := range programs {
+		if mayChange(caller, p) {
+			own++
+		}
+	}
+	return own
 }
 
 // succeed completes a rule that takes the place of any old one. If it means the same, it goes on where that was.

@@ -23,6 +23,7 @@ import (
 // Limits of definitions.
 const (
 	maxRules     = 1000
+	maxOwnRules  = 50
 	maxSelectors = 100
 	shortestSpan = time.Second // of a window, or a silence
 	longestSpan  = 366 * 24 * time.Hour

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -61,8 +62,12 @@ type task struct {
 	doubtUntil       time.Duration
 	err, notifyErr   error
 	notified         notified
-	screen           *screen // only its rounds use it
-	isDear           bool    // it has manyDevices, so it skips every other tick
+	isDear           bool // it has manyDevices, so it skips every other tick
+
+	// Only its rounds use these.
+	screen           *screen
+	changes, history backoff
+	lookBack         int64 // if not zero, the longest step of findStarts
 }
 
 func newGroup(s *Service, w home.Watcher, term uint64) *group {
@@ -144,6 +149,9 @@ func (g *group) step(ctx context.Context) (begun []*round, err error) {
 func (g *group) hasWork(c *catalog, watches []state.WatchSummary, isTick bool) bool {
 	g.lock.Lock()
 	defer g.lock.Unlock()
+	maps.DeleteFunc(g.tasks, func(name string, t *task) bool {
+		return !t.running && !t.sending && !slices.ContainsFunc(watches, func(sum state.WatchSummary) bool { return sum.Spec.Name == name })
+	})
 	now := g.Runtime.Wall().UnixNano()
 	return slices.ContainsFunc(watches, func(sum state.WatchSummary) bool {
 		t := g.task(&sum)

@@ -76,7 +76,7 @@ func (g *group) send(ctx context.Context, p *program, told *notified) ([]rule.En
 	}
 	var alerts []postedAlert
 	for _, e := range ended {
-		alerts = append(alerts, posted(p, e.Device, e.Span.From, time.Unix(0, e.Span.To)))
+		alerts = append(alerts, posted(p, e.Device, e.Span.From, time.Unix(0, min(e.Span.To, now.UnixNano()))))
 	}
 	for _, h := range open {
 		if since, has := told.open[h.Device]; !has || since != h.Since {

@@ -62,14 +62,41 @@ func (r *round) run(ctx context.Context) error {
 		return err
 	}
 	r.report.Live = true
-	// A span that fails must not keep the others waiting.
 	deadline := r.Runtime.Now() + roundTime
-	err := r.sweep(ctx, r.storing, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
+	err := r.task.changes.try(ctx, r.Runtime, func(ctx context.Context) error {
+		return r.sweep(ctx, r.storing, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
+	})
 	if !r.unfinished && !r.inDoubt {
-		err = cmp.Or(err, r.sweep(ctx, r.recalling, r.watch.Backlog, r.horizon, deadline, history, &r.report.Cleared))
+		_ = r.task.history.try(ctx, r.Runtime, func(ctx context.Context) error {
+			return r.sweep(ctx, r.recalling, r.watch.Backlog, r.horizon, deadline, history, &r.report.Cleared)
+		})
 	}
 	r.unfinished = r.unfinished || len(r.report.Added) > 0 || r.report.HandedOver == handedAtOnce
-	return err
+	return cmp.Or(err, r.task.history.err)
+}
+
+// backoff keeps older times that cannot be read, as in a store that hangs, from holding up every round. After each failure
+// the next try comes later, and may take longer.
+type backoff struct {
+	failures int
+	next     time.Duration
+	err      error // of the last try
+}
+
+func (b *backoff) try(ctx context.Context, rt sched.Runtime, work func(context.Context) error) error {
+	const mostFailures = 6
+	if rt.Now() < b.next {
+		return b.err
+	}
+	began := rt.Now()
+	ctx, cancel := rt.WithTimeout(ctx, time.Duration(1+b.failures)*callLimit)
+	defer cancel()
+	if b.err = work(ctx); b.err == nil {
+		b.failures = max(0, b.failures-1)
+	} else {
+		b.failures, b.next = min(b.failures+1, mostFailures), rt.Now()+2*(rt.Now()-began)
+	}
+	return b.err
 }
 
 // mayBeStored reports whether the times that are due may have results already, which no mark tells of.
@@ -84,19 +111,22 @@ func (r *round) inBatches(ctx context.Context, turns sched.Semaphore, marks []ru
 	for len(marks) > 0 {
 		var batch []job
 		batch, marks = r.nextBatch(marks, func(rule.Span, rule.Span) bool { return true })
-		if err := r.inTurn(ctx, turns, func() error { return do(ctx, batch) }); err != nil {
+		if err := turns.Acquire(ctx, r.Runtime); err != nil {
+			return err
+		}
+		err := do(ctx, batch)
+		if turns.Release(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *round) inTurn(ctx context.Context, turns sched.Semaphore, step func() error) error {
-	if err := turns.Acquire(ctx, r.Runtime); err != nil {
-		return err
-	}
-	defer turns.Release()
-	return step()
+// awaitTurn reports whether one has come within the time of a round.
+func (r *round) awaitTurn(ctx context.Context, turns sched.Semaphore) bool {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, roundTime)
+	defer cancel()
+	return turns.Acquire(ctx, r.Runtime) == nil
 }
 
 // nextBatch takes the first marks that suit the first of all, each of another device.
@@ -112,8 +142,8 @@ func (r *round) nextBatch(marks []rule.Mark, suits func(first, all rule.Span) bo
 	return batch, marks[len(batch):]
 }
 
-// sweep evaluates what marks have before some time, the shortest first, until a deadline. It takes at least one step, and lists
-// those that are done. After a failure it goes on with other devices.
+// sweep evaluates what marks have before some time, the shortest first, until a deadline. It lists the steps
+// that are done. After a failure it goes on with other devices.
 func (r *round) sweep(ctx context.Context, turns sched.Semaphore, marks []rule.Mark, before int64, deadline time.Duration,
 	do func(context.Context, []job) error, done *[]rule.Mark,
 ) (failure error) {
@@ -129,7 +159,7 @@ func (r *round) sweep(ctx context.Context, turns sched.Semaphore, marks []rule.M
 	})
 	var halves [][]job
 	for stepped := false; len(queue)+len(halves) > 0; {
-		if r.unfinished = stepped && r.Runtime.Now() > deadline || ctx.Err() != nil; r.unfinished {
+		if r.unfinished = stepped && r.Runtime.Now() > deadline || ctx.Err() != nil || !r.awaitTurn(ctx, turns); r.unfinished {
 			break
 		}
 		var batch []job
@@ -138,21 +168,18 @@ func (r *round) sweep(ctx context.Context, turns sched.Semaphore, marks []rule.M
 		} else {
 			batch, queue = r.nextBatch(queue, func(first, all rule.Span) bool { return all.Length()/2 <= first.Length()/4*3+near })
 		}
-		err := r.inTurn(ctx, turns, func() error {
-			parts, err := r.divide(ctx, batch)
-			if halves = append(halves, parts...); err != nil || parts != nil {
-				return err
-			}
-			if err := do(ctx, batch); err != nil {
-				return err
-			}
-			for _, j := range batch {
-				*done = append(*done, rule.Mark{Device: j.device, Span: j.Span})
-			}
-			stepped = true
-			return nil
-		})
-		failure, stepped = cmp.Or(failure, err), stepped || err != nil
+		parts, err := r.divide(ctx, batch)
+		if err == nil && parts == nil {
+			err = do(ctx, batch)
+		}
+		turns.Release()
+		for i := 0; i < len(batch) && err == nil && parts == nil; i++ {
+			*done = append(*done, rule.Mark{Device: batch[i].device, Span: batch[i].Span})
+		}
+		halves, failure, stepped = append(halves, parts...), cmp.Or(failure, err), stepped || parts == nil
+	}
+	if failure == nil && r.unfinished && len(*done) == 0 {
+		return ctx.Err() // it has had no time for even one step
 	}
 	return failure
 }

@@ -26,7 +26,7 @@ const plantTurbines = 4
 // Whatever comes late, or is deleted or replaced, and whatever fails meanwhile, what rules store ends up as their models say.
 func TestRulesMissNoWindowOrEpisodeUnderFaults(t *testing.T) {
 	t.Parallel()
-	for name, bits := range map[string]uint64{"faults": 0, "splits": growing, "transfers": shuffling} {
+	for name, bits := range map[string]uint64{"faults": 0, "splits": growing, "transfers": shuffling, "offloading": offloading} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			totals := sim.Seeds(t, 3, func(seed uint64) sim.Result { return simulate(seed|bits, []int{1, 3, 4, 5}, (*rig).tormentRules) })
@@ -295,6 +295,39 @@ func TestStatisticsAreStoredBeforeExpiryAndAreThenFinal(t *testing.T) {
 		delete(sums, hours[2])
 		delete(sums, hours[3])
 		settles()
+	})
+}
+
+func TestNoFaultLetsPointsExpireBeforeTheirStatistics(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed|seed%2*growing, []int{3, 4, 5}, func(r *rig) {
+			for turbine := range 3 * plantTurbines {
+				b := r.plantPoints(turbine, r.wall()-int64(r.World.Between(5*time.Minute, history)), 30)
+				r.Await(recoveryLimit, func() error { return r.writeBuilt(b) })
+			}
+			all, err := r.timelines(`{turbine=~"P.*"}`)
+			r.Must(err)
+			want, _ := all.wantedStatistics()
+			applied := r.aside(func() {
+				r.Sleep(r.World.Between(0, 10*time.Second))
+				r.applyRules(plantRules)
+				r.surely(func(ctx context.Context, n *node.Node) error {
+					_, err := n.ChangeRetention(ctx, admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: `{_measurement="plant"}`, Keep: 20 * time.Second}})
+					return err
+				})
+			})
+			r.Torment(sim.Plan{For: 20 * time.Second, Moments: moments})
+			applied()
+			r.stopClients()
+			r.Await(recoveryLimit, r.hasPoints(`a{_measurement="plant"}`, nil))
+			r.Await(recoveryLimit, r.hasPoints(`b{_measurement="plant"}`, nil))
+			r.Await(recoveryLimit, func() error {
+				all, err = r.timelines(`{_measurement="plant_10s"}`)
+				return err
+			})
+			r.Must(all.differFrom(want))
+		})
 	})
 }
 
