@@ -33,6 +33,7 @@ func spreadsAsm([]int64) (int64, int64, int64, int64)                  { panic("
 func ranksAsm(*[RankWindow]int64, int64, int64, int64) (int, int, int) { panic("unreachable") }
 func rivalsAsm(*Lead, *int64, *float64, int) int                       { panic("unreachable") }
 func guessAsm(*Guesses, *Guess, int) int                               { panic("unreachable") }
+func accumulateSmallAsm(*int64, *int32, int) bool                      { panic("unreachable") }
 func accumulateAsm(*int64, int)                                        { panic("unreachable") }
 func polynomialAsm(*float64, *int32, int, int, []float64)              { panic("unreachable") }
 

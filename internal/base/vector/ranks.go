@@ -26,3 +26,15 @@ func Accumulate(x []int64) {
 		x[i] += x[i-1]
 	}
 }
+
+// AccumulateSmall sets dst to the running sums of up to 512 numbers, and reports whether it has. It does so only where that
+// is quicker than Widen and Accumulate, and if all are below 2^21 in magnitude. Both slices have room for PaddedGroups, and it
+// overwrites that of x.
+func AccumulateSmall(dst []int64, x []int32) bool {
+	n := PaddedGroups(len(x))
+	if tier == Portable || n == 0 || n > 512 {
+		return false
+	}
+	clear(x[len(x):n])
+	return accumulateSmallAsm(&dst[:n][0], &x[0], n)
+}

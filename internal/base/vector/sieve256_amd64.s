@@ -277,3 +277,51 @@ eight:
 	JG           eight
 	VZEROUPPER
 	RET
+
+// EIGHT_SUMS leaves in y the running sums of eight numbers, and ORs their magnitudes into Y6.
+#define EIGHT_SUMS(at, y) \
+	VMOVDQU    at(SI), y         \
+	VPABSD     y, Y2             \
+	VPOR       Y2, Y6, Y6        \
+	VPSLLQ     $32, y, Y2        \
+	VPADDD     Y2, y, y          \
+	VSHUFPS    $0x50, y, Y7, Y2  \
+	VPADDD     Y2, y, y          \
+	VPSHUFD    $0xff, y, Y2      \
+	VPERM2I128 $0x21, Y2, Y4, Y3 \
+	VPADDD     Y4, Y5, Y5        \
+	VPADDD     Y3, Y5, Y5        \
+	VMOVDQA    Y2, Y4            \
+	VPADDD     Y5, y, y
+
+#define WIDEN_SUMS(at, x, y) \
+	VEXTRACTI128 $1, y, X2       \
+	VPMOVSXDQ    x, y            \
+	VPMOVSXDQ    X2, Y2          \
+	VMOVDQU      y, at(DI)       \
+	VMOVDQU      Y2, (at+32)(DI)
+
+// Y5 has the sum before each half of the last eight numbers, and Y4 those halves' own sums.
+TEXT ·accumulateSmallAsm(SB), NOSPLIT, $0-25
+	MOVQ  dst+0(FP), DI
+	MOVQ  x+8(FP), SI
+	MOVQ  n+16(FP), CX
+	VPXOR X4, X4, X4
+	VPXOR X5, X5, X5
+	VPXOR X6, X6, X6
+	VPXOR X7, X7, X7
+
+sixteen:
+	EIGHT_SUMS(0, Y0)
+	EIGHT_SUMS(32, Y1)
+	WIDEN_SUMS(0, X0, Y0)
+	WIDEN_SUMS(64, X1, Y1)
+	ADDQ   $64, SI
+	ADDQ   $128, DI
+	SUBQ   $16, CX
+	JG     sixteen
+	VPSRLD $21, Y6, Y6
+	VPTEST Y6, Y6
+	SETEQ  ok+24(FP)
+	VZEROUPPER
+	RET

@@ -270,6 +270,9 @@ func accumulateAsm(x *int64, n int) {
 func accumulate512(x *int64, n int)
 
 //go:noescape
+func accumulateSmallAsm(dst *int64, x *int32, n int) (ok bool)
+
+//go:noescape
 func accumulate256(x *int64, n int)
 
 // largestAsm returns bits that begin as those of the greatest magnitude do.

@@ -225,19 +225,21 @@ func (r *Reader) usualFields(s *leafStream, t, v *FieldRing, later *stretchRing)
 		}
 		m, values := mode(b[at]), (*columnHead)(b[at+1:])
 		at += 1 + values.size()
-		if times[0] != 0 && !shared || m&(modeDecimal|modePatched) != modeDecimal || values[0]&flagGrouped == 0 || at > size-crcSize {
+		if times[0] != 0 && !shared || m&(modeDecimal|modePatched) != modeDecimal || values[0]&flagGrouped == 0 && values[0] != 0 || at > size-crcSize {
 			break
 		}
 		f := v.At(s.index)
 		f.base, f.step, f.unit = values.line()
-		f.step, f.mode, f.fields = f.step*f.unit, m, f.buffer
-		values.setGroups(&g)
 		g.Ahead = nil
 		if lookAhead+size < len(b) {
 			g.Ahead = b[lookAhead : lookAhead+size]
 		}
-		if !vector.IsModest(f.base, f.step, f.unit) || at+g.Decode(f.buffer[:], b[at:], size-crcSize-at) != size-crcSize ||
-			!checksumOK(b[:size], unitID{index: s.index}.seed(r.run.id)) {
+		if f.mode, f.fields = m, &noFields; values[0] != 0 {
+			f.step, f.fields = f.step*f.unit, f.buffer
+			values.setGroups(&g)
+			at += g.Decode(f.buffer[:], b[at:], size-crcSize-at)
+		}
+		if !vector.IsModest(f.base, f.step, f.unit) || at != size-crcSize || !checksumOK(b[:size], unitID{index: s.index}.seed(r.run.id)) {
 			break
 		}
 		if shared {

@@ -147,21 +147,20 @@ func (r *bitReader) numbers(dst []int64, usual uint8) bool {
 	k = (k - 1) % 64
 	word, at, left := uint64(0), r.at, uint(0)
 	for i := range dst {
-		more := uint(bits.TrailingZeros64(word))
-		size := more + k + max(more, 1)
+		more := uint(bits.TrailingZeros64(word | 1<<63))
+		size := 2*more + k + uint(word&1)
 		if size > left {
 			r.at = at
 			word, left = r.peek(), 56
-			more = uint(bits.TrailingZeros64(word))
-			size = more + k + max(more, 1)
-			if size > left {
+			more = uint(bits.TrailingZeros64(word | 1<<63))
+			if size = 2*more + k + uint(word&1); size > left {
 				dst[i] = int64(r.longNumber(k))
 				at, left = r.at, 0
 				continue
 			}
 		}
-		width := (size - more - 1) % 64
-		dst[i] = int64(word>>((more+1)%64)&(1<<width-1) | uint64(min(more, 1))<<width)
+		top := uint64(1) << ((size - more - 1) % 64)
+		dst[i] = int64(word>>((more+1)%64)&(top-1) | top&(word&1-1))
 		word, at, left = word>>(size%64), at+size, left-size
 	}
 	r.at = at

@@ -218,14 +218,31 @@ func (r *running) decode(c *cursor, blocks int, spare []int64) bool {
 	for w := c.take(int(head[2]) * wildSize); len(w) > 0; w = w[wildSize:] {
 		r.wild = append(r.wild, wildBlock{int(le.Uint16(w)), float(w[2:]), float(w[10:])})
 	}
-	ends := r.ends[1 : blocks+1]
 	c.share = len(c.ahead) / 3
-	if !c.column(ends, 0) || !r.misses.decode(c, blocks, spare) {
+	if !c.runningSums(r.ends[1:blocks+1], r.misses.resize(blocks)) || !r.misses.decode(c, blocks, spare) {
 		return false
 	}
 	c.share = 0
-	vector.Accumulate(ends)
 	return true
+}
+
+// runningSums decodes a column as its running sums. It may overwrite spare, which is as long.
+func (c *cursor) runningSums(dst []int64, spare []int32) bool {
+	var p vector.Packing
+	var g vector.Groups
+	start := c.at
+	// Within these limits, a number is small if its low 32 bits are.
+	if grouped := c.head(&p, &g); grouped && p.Unit == 1 && uint64(p.Base+1<<29)>>30|uint64(p.Step+1<<20)>>21 == 0 && g.Least < 16 {
+		g.Start, g.Step, g.Ahead = int32(p.Base), int32(p.Step), c.ahead[:c.share]
+		if c.groups(spare, &g) && vector.AccumulateSmall(dst, spare) {
+			c.ahead = c.ahead[c.share:]
+			return true
+		}
+	}
+	c.at = start
+	ok := c.column(dst, 0)
+	vector.Accumulate(dst)
+	return ok
 }
 
 func appendFloat(b []byte, x float64) []byte { return le.AppendUint64(b, math.Float64bits(x)) }

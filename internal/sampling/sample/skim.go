@@ -96,9 +96,6 @@ func (p *Part) skim(picks []Point, edges []int, anchor Point) (done int) {
 		if n < 2 {
 			break
 		}
-		if !p.skimmer.estimated {
-			p.skimmer.estimate(anchor)
-		}
 		got := p.skimmer.run(picks[done:], edges[done:done+n+1], anchor)
 		done, credit = done+got, min(credit+edges[done+got]-edges[done], mostCredit)
 		if got > 0 {
@@ -261,7 +258,7 @@ func (s *skimmer) points(dst []Point, indexes []int32) {
 	}
 }
 
-// run is Part.skim for buckets that have estimates.
+// run is Part.skim for buckets that have fields.
 func (s *skimmer) run(picks []Point, edges []int, anchor Point) (done int) {
 	for len(edges)-done > 2 {
 		n := 0
@@ -284,6 +281,9 @@ func (s *skimmer) run(picks []Point, edges []int, anchor Point) (done int) {
 
 // aim sets the anchor of the bucket that begins at the run's point i, and reports whether the numbers suit a Skim.
 func (s *skimmer) aim(i int, anchor Point) bool {
+	if !s.estimated {
+		s.estimate(anchor)
+	}
 	x := s.since(anchor.T)
 	y := anchor.V - s.originV - s.trend*x
 	sizeX, sizeY := max(s.size.x, math.Abs(x)), max(s.size.y, math.Abs(y), math.Abs(s.trend*x)*0x1p-24)
