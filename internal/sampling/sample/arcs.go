@@ -61,7 +61,9 @@ func (a *arcSearch) searchPage(f *vector.Farthest, page *slice.SievePage, from, 
 	if n := len(t) - 2; n > 0 {
 		slack := page.Widest() + a.margin
 		f.Find(t[1:n+1], v[1:n+1], &own, reach, 2*slack)
-		a.floor = max(a.floor, f.Top-slack)
+		top := f.First + max(slices.Index(f.Dist[f.First:f.Last+1], f.Top), 0)
+		_, miss := page.Arc(first + 1 + top)
+		a.floor = max(a.floor, f.Dist[top]-miss-a.margin)
 		next, limit := 0, f.Limit
 		if math.Abs(height(0)) >= limit {
 			try(0)

@@ -54,10 +54,14 @@ func (p *Part) readTimes(own *share, m *slice.Mark) {
 		return
 	}
 	bucket, near := own.to.Rank-own.from.Rank, int(own.price()/own.run.LeafBytesPerPoint())
+	stray := j
 	if bucket < near {
 		j = max(j, min(own.page(m.Page).EndOfLevels(m, bucket/4, near), own.source.to))
 	}
 	own.timedTo = min(j, own.size)
+	if j > stray { // every long chart needs most of these, so they are worth a place in the cache
+		own.open().ReadAhead(0, i, own.timedTo)
+	}
 	p.sifting.misses.Times++
 	p.sifting.misses.TimedPoints += own.timedTo - i
 	own.miss(i, own.timedTo)

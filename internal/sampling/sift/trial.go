@@ -5,10 +5,6 @@ import (
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
-// A sieve of under smallSieve bytes for each bucket also spares a search of the pyramid, which takes as long as reading
-// pyramidTime bytes does. A larger one takes about as long to decode.
-const smallSieve, pyramidTime = 300, 700
-
 // trial draws charts from a run and one sieve.
 type trial struct {
 	part  sample.Part
@@ -27,9 +23,6 @@ func (t *trial) pays(run *slice.Run, tier *slice.Tier, w *slice.SieveWriter) (bo
 		points := w.Points * hundredths / 100
 		buckets := float64(run.Len() / points)
 		without := min(run.BytesPerPoint()*float64(run.Len()), buckets*readBytes)
-		if run.MayLink() && float64(w.Size()) < buckets*smallSieve {
-			without += buckets * pyramidTime
-		}
 		return without - float64(w.Size()) - float64(buckets*t.cost(sifted, points))
 	}
 	if saving(137)+saving(163) < 2*float64(w.Size()) { // it must save more disk time than it takes space
