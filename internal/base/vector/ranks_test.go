@@ -29,6 +29,28 @@ func TestRanks(t *testing.T) {
 	}
 }
 
+func TestAccumulateSmall(t *testing.T) {
+	defer Limit(AVX512)
+	r := rand.New(rand.NewPCG(1, 2))
+	for round := range 3000 {
+		inUse, n := Limit(Tier(round%3)), 1+r.IntN(512)
+		x, got, want := make([]int32, PaddedGroups(n)), make([]int64, n, PaddedGroups(n)), []int64{}
+		middle, small, sum := []int32{0, 1<<21 - 9, 9 - 1<<21}[r.IntN(3)], true, int64(0)
+		for i := range x {
+			if x[i] = middle + r.Int32N(17) - 8; r.IntN(4*n) == 0 {
+				x[i] = []int32{math.MinInt32, 1 << 21, -1 << 21, r.Int32()}[r.IntN(4)]
+			}
+			if i < n {
+				sum, small = sum+int64(x[i]), small && -1<<21 < x[i] && x[i] < 1<<21
+				want = append(want, sum)
+			}
+		}
+		if ok := AccumulateSmall(got, x[:n]); ok != (small && inUse != Portable) || ok && !slices.Equal(got, want) {
+			t.Fatalf("got %v, %v, want %v", got, ok, want)
+		}
+	}
+}
+
 func TestAccumulate(t *testing.T) {
 	defer Limit(AVX512)
 	r := rand.New(rand.NewPCG(1, 2))
