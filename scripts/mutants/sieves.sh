@@ -15,8 +15,8 @@ mutant minute-beside-huge sampling/sample/minute.go '-minute < v[low] && v[high]
 mutant arc-without-vertex sampling/sample/arcs.go 'math.Abs(rise) < 4*math.Abs(bend)' 'false' ./internal/sampling/stitch -run ArcsChangeNoPick
 mutant arc-sure-slope sampling/sample/arcs.go 'a.margin = l.slop(reach) +' 'a.margin =' ./internal/sampling/stitch -run ArcsChangeNoPick
 mutant arc-floor-outside sampling/sample/arcs.go ' && sure <= at && at < min(end, j)' ' && sure+at+end >= 0' ./internal/sampling/stitch -run ArcsChangeNoPick
-mutant arc-part-straight sampling/sample/arcs.go 'miss += math.Abs(bend) / (arcParts * arcParts)' '' ./internal/sampling/stitch -run ArcsChangeNoPick
-mutant arc-last-block sampling/sample/arcs.go 'next <= n && math.Abs(height(n+1)) >= limit' 'false' ./internal/sampling/stitch -run ArcsChangeNoPick
+mutant arc-part-straight sampling/sample/arcs.go 'miss += math.Abs(bend) / (arcParts * arcParts)' '' ./internal/sampling/stitch -run ExactArcs
+mutant arc-last-block sampling/sample/arcs.go 'next <= n && math.Abs(height(n+1)) >= limit' 'false' ./internal/sampling/stitch -run ExactArcs
 mutant guess-put-off-kept sampling/sample/later.go 'k >= done {' 'k >= done && k%2 == 0 {' ./internal/sampling/stitch -run LinksChangeNoPick
 mutant guess-put-off-once sampling/sample/later.go 'k+1; met {' 'k+1; met || k > 0 {' ./internal/sampling/stitch -run LinksChangeNoPick
 mutant guess-beyond-ranges sampling/sample/batch.go 'g.Serves && g.Leads &&' 'g.Leads &&' ./internal/sampling/stitch -run SievesChangeNoPick
@@ -29,3 +29,6 @@ mutant ramp-across-exponents sampling/sample/ramp.go ' || !repeats(ramp.Value(i)
 mutant ramp-first-period sampling/sample/ramp.go '&ramp, j-period, j)' '&ramp, j-1, j)' ./internal/sampling/sample -run RampsInDecimal
 mutant ramp-rest-unsummed sampling/sample/ramp.go 's.v.AddTimes(lastPlace, inRest)' '_ = inRest' ./internal/sampling/sample -run RampsInDecimal
 mutant ramp-jumps format/slice/ramp.go ' || v != ramp.v.from(n)' '' ./internal/sampling/sample -run RampsInDecimal
+mutant magnified-peak sampling/sample/m4.go ' && !s.sieve.Magnified' '' ./internal/sampling/stitch -run MinuteValuesChangeNoPick
+mutant magnified-anchor sampling/sample/later.go 'b.inRun(anchor)' 'anchor' ./internal/sampling/stitch -run MinuteValuesChangeNoPick
+mutant magnified-search sampling/sample/edges.go ' && !src.sieve.Magnified' '' ./internal/sampling/stitch -run MinuteValuesChangeNoPick

@@ -6,6 +6,8 @@ const (
 	// MaxSieves is the most sieves that a run has.
 	MaxSieves = 4
 
+	flagMagnified = 0x40 // in a sieve's block bits
+
 	sieveSize = 22                       // points, nanos, size, copied, block bits, reach
 	tierSize  = 56 + MaxSieves*sieveSize // a record in the directory
 )
@@ -17,6 +19,7 @@ type Sieve struct {
 	Nanos     int64
 	BlockBits uint8
 	Arcs      bool  // it has arcs, and no candidates; only where the run MayLink
+	Magnified bool  // it is of the values times 2^1000; likewise
 	Reach     uint8 // unless zero, it does not pay for buckets over this many times as large
 
 	from, to int // its offsets
@@ -76,6 +79,9 @@ func (t *tier) append(b []byte, id uint32) []byte {
 		if s.Arcs {
 			bits |= flagArcs
 		}
+		if s.Magnified {
+			bits |= flagMagnified
+		}
 		b = append(le.AppendUint32(b, uint32(s.copied)), bits, s.Reach)
 	}
 	return appendChecksum(b, start, ^id)
@@ -94,7 +100,7 @@ func (t *tier) decode(b []byte, r *Run) bool {
 	for k, end := t.count-1, t.gaps; k >= 0; k-- {
 		f := b[52+k*sieveSize:]
 		s := Sieve{Points: int(le.Uint32(f)), Nanos: int64(le.Uint64(f[4:])), copied: int(le.Uint32(f[16:])), Reach: f[21]}
-		s.BlockBits, s.Arcs = f[20]&^flagArcs, f[20]&flagArcs != 0
+		s.BlockBits, s.Arcs, s.Magnified = f[20]&^(flagArcs|flagMagnified), f[20]&flagArcs != 0, f[20]&flagMagnified != 0
 		s.to = end - s.copied
 		s.from = s.to - int(le.Uint32(f[12:]))
 		if s.BlockBits > MaxBlockBits || s.Size() < s.tableSize(r.n) {

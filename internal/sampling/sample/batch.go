@@ -57,6 +57,9 @@ func (p *Part) siftBatches(picks []Point, edges []int, anchor Point, own *share)
 	if len(p.groups[group].sources) > 1 || max(anchor.T, ^anchor.T) >= slice.MaxSievedTime || own.to.Page > own.from.Page+1 {
 		return 0
 	}
+	if own.sieve.Magnified && math.Abs(anchor.V) >= 1 {
+		return 0
+	}
 	if p.sifting.batch == nil {
 		p.sifting.batch = new(batch)
 	}
@@ -67,7 +70,7 @@ func (p *Part) siftBatches(picks []Point, edges []int, anchor Point, own *share)
 	b.turnTo(own.from.Page)
 	b.turnTo(own.to.Page)
 	b.setGuess(0)
-	for {
+	for anchor = b.inSieve(anchor); ; {
 		n := b.fill(p) - 1
 		if n == 0 {
 			break
@@ -76,6 +79,9 @@ func (p *Part) siftBatches(picks []Point, edges []int, anchor Point, own *share)
 		made, anchor = made+n, picks[made+n-1]
 		b.edges, b.marks[0], b.marks[1] = b.edges[n:], b.marks[n], b.marks[n+1]
 		b.guesses[0], b.states[0], b.loose[0] = b.guesses[n], b.states[n], b.loose[n]
+	}
+	for k := 0; k < made && b.sieve.Magnified; k++ {
+		picks[k] = b.inRun(picks[k])
 	}
 	b.share(own, 0)
 	if b.missing == putsOff { // only a batch has guesses
@@ -104,7 +110,7 @@ func (b *batch) isServed(k int) bool {
 }
 
 func (b *batch) share(s *share, k int) {
-	s.source, s.start, s.end, s.from, s.to, s.sifted = b.source, b.end(k), b.end(k+1), b.marks[k], b.marks[k+1], b.isServed(k)
+	s.source, s.start, s.end, s.from, s.to, s.sifted = b.source, b.end(k), b.end(k+1), b.marks[k], b.marks[k+1], b.isServed(k) && !b.sieve.Magnified
 }
 
 // fill adds buckets after the first, while they are served, and lie in the group and in two pages. It returns how many

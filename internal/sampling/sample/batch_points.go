@@ -97,7 +97,7 @@ func (b *batch) readEdge(p *Part, k int, edge slice.DetailKind) (_ Point, ok boo
 	if p.readTimes(&own, cut{share: &own, kind: edge}.mark()); b.missing == awaited {
 		return Point{}, false
 	}
-	return p.readEdge(&own, edge), true
+	return b.inSieve(p.readEdge(&own, edge)), true
 }
 
 // openEdge replaces the rival that won bucket k's guess by what it stood for. It reports whether it could.

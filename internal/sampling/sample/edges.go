@@ -194,7 +194,7 @@ func (p *Part) appendShare(dst []share, src *source, start, end int, last *share
 		p.mark(&s.from, src, start)
 	}
 	p.mark(&s.to, src, end)
-	s.sifted = src.isServed(start, end, &s.from, &s.to)
+	s.sifted = src.isServed(start, end, &s.from, &s.to) && !src.sieve.Magnified
 	return dst
 }
 

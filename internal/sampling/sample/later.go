@@ -95,7 +95,7 @@ func (b *batch) search(p *Part, k int, anchor, guess Point) (pick Point) {
 	s.own, s.next = append(s.own[:0], share{}), append(s.next[:0], share{})
 	b.share(&s.own[0], k)
 	b.share(&s.next[0], k+1)
-	return p.pickSifted(anchor, ahead{i: b.edges[k+1], j: b.edges[k+2]})
+	return b.inSieve(p.pickSifted(b.inRun(anchor), ahead{i: b.edges[k+1], j: b.edges[k+2]}))
 }
 
 // putOff notes bucket k for later, and returns the guess at its pick.

@@ -72,7 +72,7 @@ func (p *Part) learnFromLinks() bool {
 	p.next = Sum{}
 	for k := range p.sifting.next {
 		c := &p.sifting.next[k]
-		if c.sieve == nil || c.from.Doubt > 0 || c.to.Doubt > 0 {
+		if c.sieve == nil || c.sieve.Magnified || c.from.Doubt > 0 || c.to.Doubt > 0 {
 			return false
 		}
 		for index := c.from.Page; index <= c.to.Page; index++ {

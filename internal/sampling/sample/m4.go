@@ -117,7 +117,7 @@ func (p *Part) Peak(start, end int, high bool) (peak Point) {
 	e := noExtremes()
 	if p.sifting.on {
 		p.sifting.own = p.appendShares(p.sifting.own[:0], start, end, nil)
-		if s := &p.sifting.own[0]; s.sieve != nil {
+		if s := &p.sifting.own[0]; s.sieve != nil && !s.sieve.Magnified {
 			page := s.page(s.from.Page)
 			a, b := s.from.Next, len(page.T)
 			if s.to.Page == s.from.Page {

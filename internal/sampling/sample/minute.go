@@ -42,6 +42,37 @@ func areMinute(v []float64) bool {
 	return -minute < v[low] && v[high] < minute
 }
 
+// A magnified sieve keeps its slopes in float32, so its values are larger still, by this factor.
+const further = 0x1p1000 * minute
+
+// IsMinute reports whether a value is so small that a sieve should be magnified to serve it.
+func IsMinute(v float64) bool { return v != 0 && math.Abs(v) < 0x1p-940 }
+
+// Magnify makes values those of a magnified sieve. Any over one become too large for a sieve.
+func Magnify(v []float64) {
+	for i, x := range v {
+		v[i] = magnified(min(max(x, -1), 1)) * further
+	}
+}
+
+// A batch works in the values of its sieve. The general search takes a magnified sieve for one that serves no bucket.
+
+// inSieve returns a point whose value is below one as the batch's sieve has it.
+func (b *batch) inSieve(p Point) Point {
+	if b.sieve.Magnified {
+		p.V = magnified(p.V) * further
+	}
+	return p
+}
+
+// inRun undoes inSieve.
+func (b *batch) inRun(p Point) Point {
+	if b.sieve.Magnified {
+		p.V = p.V / further * minute
+	}
+	return p
+}
+
 // scanMinute is scanPoints if all the values are minute, and reports whether they are.
 func (p *Part) scanMinute(picks []Point, t []int64, v []float64, edges []int, anchor Point) bool {
 	if anchor.V == 0 || math.Abs(anchor.V) >= minute || !areMinute(v) {

@@ -51,8 +51,8 @@ func (p *Part) sift(picks []Point, edges []int, anchor Point, end ending) int {
 	s := &p.sifting
 	s.next = p.appendShares(s.next[:0], edges[0], edges[1], nil)
 	for k := 0; k < len(picks); k++ {
-		if len(s.next) == 1 && s.next[0].sifted && k+1 < len(picks) {
-			own := s.next[0]
+		if c := &s.next[0]; len(s.next) == 1 && k+1 < len(picks) && c.sieve != nil && c.isServed(c.start, c.end, &c.from, &c.to) {
+			own := *c
 			if n := p.siftBatches(picks[k:], edges[k:], anchor, &own); n > 0 {
 				k, anchor, s.next = k+n, picks[k+n-1], append(s.next[:0], own)
 			}

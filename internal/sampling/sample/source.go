@@ -154,7 +154,7 @@ func (s *source) end(last bool) Point {
 // reads of a way through the pyramid. It reports whether it did.
 func (s *source) readLeaves(i, j int) bool {
 	i, j = max(i, 0), min(j, s.size)
-	if s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*s.price() {
+	if s.sieve == nil || s.sieve.Magnified || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*s.price() {
 		return false
 	}
 	s.miss(i, j)

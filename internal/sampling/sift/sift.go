@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
 const (
@@ -175,6 +176,12 @@ func (s *sifter) tier(run *slice.Run, step func() error) (*slice.Tier, error) {
 // sieves builds a sieve of each shape in two passes over the run. It leaves out those that would take over limit bytes,
 // and all if the run's numbers could overflow.
 func (s *sifter) sieves(run *slice.Run, shapes []slice.Sieve, limit int, step func() error) ([]*slice.SieveWriter, error) {
+	if _, err := s.points.read(run, 0, 0, 1, false); err != nil {
+		return nil, err
+	}
+	for k := range shapes { // a run whose first value is not like the rest gets no sieve, or a poor one
+		shapes[k].Magnified = run.MayLink() && sample.IsMinute(s.points.v[0])
+	}
 	ok, err := s.sketch(run, shapes, step)
 	if !ok {
 		return nil, err
@@ -187,7 +194,7 @@ func (s *sifter) sieves(run *slice.Run, shapes []slice.Sieve, limit int, step fu
 	// Each page is drafted as soon as its points are there, while they are in the processor's cache.
 	for i := 0; i < run.Len(); i += shortest {
 		end, held := min(run.Len(), i+shortest), i-i%longest
-		next, err := s.points.read(run, i-held, i, end)
+		next, err := s.points.read(run, i-held, i, end, shapes[0].Magnified)
 		if err != nil {
 			return nil, err
 		}
@@ -218,7 +225,7 @@ func (s *sifter) sketch(run *slice.Run, shapes []slice.Sieve, step func() error)
 		sketches[k].reset(shape, run.Len())
 	}
 	for i := 0; i < run.Len(); i += chunk {
-		_, err := s.points.read(run, 0, i, min(run.Len(), i+chunk))
+		_, err := s.points.read(run, 0, i, min(run.Len(), i+chunk), shapes[0].Magnified)
 		if err == nil && i%(8*chunk) == 0 {
 			err = step()
 		}
@@ -245,13 +252,16 @@ type points struct {
 }
 
 // read keeps the first so many points, and appends the run's [i, j). It returns the next time, or else the last.
-func (c *points) read(run *slice.Run, keep, i, j int) (next int64, err error) {
+func (c *points) read(run *slice.Run, keep, i, j int, magnified bool) (next int64, err error) {
 	c.t, c.v, err = run.AppendPoints(c.t[:keep], c.v[:keep], i, min(j+1, run.Len()))
 	if err != nil {
 		return 0, err
 	}
 	next, n := c.t[len(c.t)-1], keep+j-i
 	c.t, c.v, c.x = c.t[:n], c.v[:n], slices.Grow(c.x[:keep], j-i)[:n]
+	if magnified {
+		sample.Magnify(c.v[keep:])
+	}
 	first, _ := run.Span()
 	vector.Elapsed(c.x[keep:], c.t[keep:], first)
 	return next, nil

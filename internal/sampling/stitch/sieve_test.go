@@ -48,6 +48,52 @@ func TestArcsChangeNoPick(t *testing.T) {
 	}, true)
 }
 
+// Each block is a parabola, so its arc has nothing to spare. Many humps are nearly as high as the pick, or the knots are far apart.
+func TestExactArcsChangeNoPick(t *testing.T) {
+	t.Parallel()
+	const blockBits, n = 5, 40_000
+	var w Worker
+	for seed := range uint64(12) {
+		rng := rand.New(rand.NewPCG(seed, 8))
+		times, values := make([]int64, n), make([]float64, n)
+		knots, blocks := []float64{0.5, 30}[seed%2], []int{50, 4}[seed%2]
+		var from, to, bend float64
+		for i := range times {
+			u := float64(i%(1<<blockBits)) / (1 << blockBits)
+			if u == 0 {
+				from, to, bend = to, knots*(rng.Float64()-0.5), float64(i>>blockBits%2*2-1)
+			}
+			times[i], values[i] = int64(i)*1e9, from+u*(to-from+4*bend*(1-u))
+		}
+		all := []shard{newShard(t, times, values, 1, nil)}
+		run := inVersion4(t, &all[0].runs[0])
+		all[0].runs[0] = noError(sift.Run(&run, slice.Sieve{Points: 2 << blockBits, Nanos: 2e9 << blockBits, BlockBits: blockBits, Arcs: true}))
+		spec := &Spec{Method: chart.LTTB, End: n * 1e9, Points: n>>blockBits/blocks + rng.IntN(9)}
+		shards, pieces := clipShards(all, spec)
+		job := NewChart(spec, pieces, Strategy{})
+		drive(t, &w, job, spec, shards)
+		gotT, gotV := job.Result(nil, nil)
+		if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
+			t.Fatalf("seed %d:\n got %v\nwant %v", seed, gotT, wantT)
+		}
+	}
+}
+
+// Most runs get magnified sieves. Some lie beside ordinary values, or have a few.
+func TestMinuteValuesChangeNoPick(t *testing.T) {
+	checkSiftedSeeds(t, func(rng *rand.Rand, n int) ([]int64, []float64) {
+		draw := []func(*rand.Rand, int) ([]int64, []float64){siftable, slicetest.Straight, slicetest.Smooth}[rng.IntN(3)]
+		times, values := draw(rng, n/3+400)
+		exponent, from := []int{-1074, -1040, -1000, -950}[rng.IntN(4)], rng.IntN(2)*rng.IntN(len(values))
+		for i := from; i < len(values); i++ {
+			if rng.IntN(4*n) > 0 {
+				values[i] = math.Ldexp(values[i], exponent)
+			}
+		}
+		return times, values
+	}, true)
+}
+
 // Outages leave the running sums of times so vague that a mean may seem to lie before its anchor.
 func TestStepsBetweenOutagesChangeNoPick(t *testing.T) {
 	checkSiftedSeeds(t, func(rng *rand.Rand, n int) ([]int64, []float64) {
