@@ -8,7 +8,7 @@ mutant link-rival-late format/slice/sieve_links.go 'm.Time-1, m.Time' 'm.Time, m
 mutant link-between-steps format/slice/sieve_links.go ' || (t-l.FirstT)%l.Step != 0' '' ./internal/sampling/stitch -run LinksChangeNoPick
 mutant link-end-forgotten sampling/sample/sieve.go 'p.gatherEdge(own, slice.Ending)' '' ./internal/sampling/stitch -run LinksChangeNoPick
 mutant link-sum-short sampling/sample/links.go 'from.Rank < page.End() && page.End() <= to.Rank' 'false' ./internal/sampling/stitch -run LinksChangeNoPick
-mutant link-vague-guess sampling/sample/batch.go 'case l.doubt > math.MaxFloat64:' 'case false:' ./internal/sampling/stitch -run StepsBetweenOutages
+mutant link-vague-guess base/vector/guess.go 'if b.Doubt <= math.MaxFloat64 {' 'if true {' ./internal/base/vector -run GuessesAreTheSame
 mutant link-in-old-file format/slice/sieve_links.go 'r.file.version >= Version4' 'true' ./internal/sampling/sift -run TiersAreFrozen
 mutant detail-drops-both-sides sampling/sample/batch_points.go '!opened || sign*offset*(1-2*epsilon) <=' '!opened || false && sign*offset*(1-2*epsilon) <=' ./internal/sampling/stitch -run SpikesOnBothSides
 mutant minute-beside-huge sampling/sample/minute.go '-minute < v[low] && v[high] < minute' 'low+high >= 0' ./internal/sampling/sample -run MinuteValues

@@ -33,7 +33,10 @@ func TestGuessesAreTheSameOnEveryProcessor(t *testing.T) {
 			b.From, b.To = b.First+r.IntN(2), b.End-r.IntN(2)
 			list.T, list.V = append(list.T, make([]int64, GuessStep)...), append(list.V, slices.Repeat([]float64{math.NaN()}, GuessStep)...)
 			b.OriginT, b.OriginV, b.N, b.SumT, b.SumV = -r.Int64N(9), r.Float64()*Scale, 100, 100*float64(at), r.NormFloat64()*50*Scale
-			b.ErrT, b.ErrV = math.Ldexp(b.SumT, -r.IntN(30)), math.Ldexp(Scale, 8-r.IntN(30))
+			if r.IntN(16) == 0 { // the mean lies before the anchor
+				b.SumT = -1e12
+			}
+			b.ErrT, b.ErrV = math.Ldexp(math.Abs(b.SumT), -r.IntN(30)), math.Ldexp(Scale, 8-r.IntN(30))
 		}
 		want := slices.Clone(buckets)
 		Limit(Portable)

@@ -292,14 +292,11 @@ func (b *batch) loosen(l *line, k int) {
 	*l = s.line()
 }
 
-// serves reports whether bucket k was sifted for all of a line's slopes. Without a bound on those, the guess means nothing.
+// serves reports whether bucket k was sifted for all of a line's slopes.
 func (b *batch) serves(k int, l *line) bool {
 	from, to := &b.marks[k], &b.marks[k+1]
 	low, high := l.slopes(l.doubt)
-	switch {
-	case l.doubt > math.MaxFloat64:
-		return false
-	case from.Page == to.Page:
+	if from.Page == to.Page {
 		return b.pageOf(from).Serves(from.Block, to.Block, low, high)
 	}
 	return b.pageOf(from).Serves(from.Block, slice.PageBlocks-1, low, high) && b.pageOf(to).Serves(0, to.Block, low, high)

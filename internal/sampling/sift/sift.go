@@ -180,7 +180,7 @@ func (s *sifter) sieves(run *slice.Run, shapes []slice.Sieve, limit int, step fu
 		return nil, err
 	}
 	for k := range shapes { // a run whose first value is not like the rest gets no sieve, or a poor one
-		shapes[k].Magnified = run.MayLink() && sample.IsMinute(s.points.v[0])
+		shapes[k].Magnified = run.MayLink() && !shapes[0].Arcs && sample.IsMinute(s.points.v[0])
 	}
 	ok, err := s.sketch(run, shapes, step)
 	if !ok {

@@ -51,24 +51,25 @@ func TestArcsChangeNoPick(t *testing.T) {
 // Each block is a parabola, so its arc has nothing to spare. Many humps are nearly as high as the pick, or the knots are far apart.
 func TestExactArcsChangeNoPick(t *testing.T) {
 	t.Parallel()
-	const blockBits, n = 5, 40_000
+	const blockBits = 4
 	var w Worker
 	for seed := range uint64(12) {
 		rng := rand.New(rand.NewPCG(seed, 8))
+		knots, blocks, n := []float64{0.01, 30}[seed%2], []int{250, 4}[seed%2], []int{100_000, 20_000}[seed%2]
 		times, values := make([]int64, n), make([]float64, n)
-		knots, blocks := []float64{0.5, 30}[seed%2], []int{50, 4}[seed%2]
 		var from, to, bend float64
 		for i := range times {
 			u := float64(i%(1<<blockBits)) / (1 << blockBits)
 			if u == 0 {
-				from, to, bend = to, knots*(rng.Float64()-0.5), float64(i>>blockBits%2*2-1)
+				bend = float64(i>>blockBits%2*2 - 1)
+				from, to = to, bend*(0.3-0.2*rng.Float64())+knots*(rng.Float64()-0.5)
 			}
 			times[i], values[i] = int64(i)*1e9, from+u*(to-from+4*bend*(1-u))
 		}
 		all := []shard{newShard(t, times, values, 1, nil)}
 		run := inVersion4(t, &all[0].runs[0])
 		all[0].runs[0] = noError(sift.Run(&run, slice.Sieve{Points: 2 << blockBits, Nanos: 2e9 << blockBits, BlockBits: blockBits, Arcs: true}))
-		spec := &Spec{Method: chart.LTTB, End: n * 1e9, Points: n>>blockBits/blocks + rng.IntN(9)}
+		spec := &Spec{Method: chart.LTTB, End: int64(n) * 1e9, Points: n>>blockBits/blocks + rng.IntN(9)}
 		shards, pieces := clipShards(all, spec)
 		job := NewChart(spec, pieces, Strategy{})
 		drive(t, &w, job, spec, shards)
