@@ -23,6 +23,9 @@ func TestLinksSayWhatThePointsAre(t *testing.T) {
 		b.Add(0, times, values)
 		run := must(must(slice.Open(b.Finish())).Run(0))
 		run = must(Run(&run, slice.Sieve{Points: 40, BlockBits: uint8(r.IntN(6))}))
+		if run.Sieves()[0].Magnified {
+			sample.Magnify(values)
+		}
 		var reader slice.Reader
 		reader.Reset(&run)
 		for i := 1; i < len(times); i++ {
@@ -87,6 +90,22 @@ func TestStraightSignalsNeedNoLeaves(t *testing.T) {
 			if part.Misses().Total() > 1 || disk.Bytes > len(data)/5 {
 				t.Errorf("%s, %+v: %+v, and read %d of %d bytes", name, aim, part.Misses(), disk.Bytes, len(data))
 			}
+		}
+	}
+}
+
+// A filter's output decays to a subnormal value while its input is zero, and a run may begin there.
+func TestOnlyRunsOfMinuteValuesAreMagnified(t *testing.T) {
+	for _, ordinaryFrom := range []int{100, math.MaxInt} {
+		times, values := must(fleet.New("walk", 1, 1)).Append(nil, nil, 0, 20000*day, 20002*day)
+		for i := range min(ordinaryFrom, len(values)) {
+			values[i] = math.Ldexp(values[i], -1040)
+		}
+		b := slice.Builder{Format: slice.Version4}
+		b.Add(0, times, values)
+		run := must(must(slice.Open(must(File(t.Context(), b.Finish())))).Run(0))
+		if sieves := run.Sieves(); len(sieves) == 0 || sieves[0].Magnified != (ordinaryFrom > len(values)) {
+			t.Errorf("with ordinary values from point %d, the sieves are %+v", ordinaryFrom, sieves)
 		}
 	}
 }

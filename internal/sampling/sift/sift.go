@@ -176,13 +176,22 @@ func (s *sifter) tier(run *slice.Run, step func() error) (*slice.Tier, error) {
 // sieves builds a sieve of each shape in two passes over the run. It leaves out those that would take over limit bytes,
 // and all if the run's numbers could overflow.
 func (s *sifter) sieves(run *slice.Run, shapes []slice.Sieve, limit int, step func() error) ([]*slice.SieveWriter, error) {
-	if _, err := s.points.read(run, 0, 0, 1, false); err != nil {
+	if _, err := s.points.read(run, 0, 0, 1, false); err != nil || len(shapes) == 0 {
 		return nil, err
 	}
-	for k := range shapes { // a run whose first value is not like the rest gets no sieve, or a poor one
-		shapes[k].Magnified = run.MayLink() && !shapes[0].Arcs && sample.IsMinute(s.points.v[0])
+	ok, err := false, error(nil)
+	if run.MayLink() && !shapes[0].Arcs && sample.IsMinute(s.points.v[0]) {
+		magnified := slices.Clone(shapes)
+		for k := range magnified {
+			magnified[k].Magnified = true
+		}
+		if ok, err = s.sketch(run, magnified, step); ok {
+			shapes = magnified
+		}
 	}
-	ok, err := s.sketch(run, shapes, step)
+	if !ok && err == nil {
+		ok, err = s.sketch(run, shapes, step)
+	}
 	if !ok {
 		return nil, err
 	}
@@ -217,7 +226,7 @@ func (s *sifter) sieves(run *slice.Run, shapes []slice.Sieve, limit int, step fu
 func (s *sifter) sketch(run *slice.Run, shapes []slice.Sieve, step func() error) (bool, error) {
 	const largest, chunk = 0x1p500, 4 << slice.MaxBlockBits
 	first, last := run.Span()
-	if len(shapes) == 0 || first <= -slice.MaxSievedTime || last >= slice.MaxSievedTime {
+	if first <= -slice.MaxSievedTime || last >= slice.MaxSievedTime {
 		return false, nil
 	}
 	sketches := s.sketches[:len(shapes)]
