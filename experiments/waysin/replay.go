@@ -16,7 +16,8 @@ type replay struct {
 	all     sync.WaitGroup
 }
 
-// startReplay sends from one moment to another. Its points end before those of any live post.
+// startReplay sends from one moment to another. Its points end before those of any live post. The first request goes
+// at once, so with -steady all others lie between sealed points.
 func startReplay(ctx context.Context, live []*sender, began, from, until time.Time) *replay {
 	const outage, request = 24 * time.Hour, 75 * time.Second
 	r, end := new(replay), began.Add(-time.Minute).UnixNano()
@@ -25,7 +26,7 @@ func startReplay(ctx context.Context, live []*sender, began, from, until time.Ti
 		s.stored, r.senders = s.start, append(r.senders, s)
 		r.all.Go(func() {
 			e := encoders.Get().(*encoder)
-			for time.Sleep(time.Until(from)); s.stored < end && time.Now().Before(until); {
+			for s.stored < end && time.Now().Before(until) {
 				next, points := min(s.stored+int64(request), end), 0
 				if s.request, points = e.request(s, next); s.send(ctx) != nil {
 					s.failures++
@@ -33,6 +34,7 @@ func startReplay(ctx context.Context, live []*sender, began, from, until time.Ti
 					continue
 				}
 				s.stored, s.points = next, s.points+points
+				time.Sleep(time.Until(from))
 			}
 		})
 	}

@@ -22,6 +22,7 @@ type Cutter struct {
 
 	// These are of the last rows that were met, as far as the index wrote them.
 	rows    *Rows
+	met     int // heads in turn
 	written []countedRow
 	counts  []byte // of each place in each
 	column  []byte // those of one place
@@ -67,23 +68,32 @@ func (c *Cutter) Cut(h *Head) (_ Place, novel bool) {
 	return Place{c.end}, c.end.at > 0 || h.Holds(math.MinInt64, math.MaxInt64, 0, c.upTo)
 }
 
-// tabulate counts the points of all places in some rows, once for all the series of their device.
-func (c *Cutter) tabulate(rs *Rows) {
-	if rs == c.rows {
-		return
+// tableAfter is how many of a device's series are counted alone, before all are at once. That takes as long as about a
+// quarter of them, and a device's later series lie among those of others.
+const tableAfter = 4
+
+// countRows sets the column to the points of a head in each of the rows that the index wrote.
+func (c *Cutter) countRows(h *Head) {
+	if h.rows != c.rows {
+		c.rows, c.met, c.listed = h.rows, 0, nil
 	}
-	c.rows, c.written, c.counts, c.listed = rs, c.written[:0], c.counts[:0], nil
-	for _, r := range rs.near(math.MinInt64, math.MaxInt64) {
-		if r.index <= c.upTo {
-			c.written, c.counts = append(c.written, countedRow{r.span, r.index, len(c.counts), r.Places()}), r.appendCounts(c.counts)
+	if c.met++; c.met <= tableAfter+1 {
+		rows := h.rows.near(math.MinInt64, math.MaxInt64)
+		c.written, c.counts = c.written[:0], c.counts[:0]
+		if c.met == 1 {
+			warm(rows, h.place())
+		}
+		for i := range rows {
+			r, at := &rows[i], len(c.counts)
+			switch {
+			case r.index > c.upTo:
+			case c.met > tableAfter:
+				c.written, c.counts = append(c.written, countedRow{r.span, r.index, at, r.Places()}), r.appendCounts(c.counts)
+			default: // the one count stands at the head's place
+				c.written, c.counts = append(c.written, countedRow{r.span, r.index, at - h.place(), MaxPlaces}), append(c.counts, byte(r.count(h.place())))
+			}
 		}
 	}
-}
-
-// EachIndex tells note the indexes that wrote the points of the head that was just cut, in time order, each with how
-// many in a row it wrote. It may instead report that they are the same as the last time.
-func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) (same bool) {
-	c.tabulate(h.rows)
 	c.column = c.column[:0]
 	for _, r := range c.written {
 		var n byte
@@ -92,6 +102,12 @@ func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) (same bo
 		}
 		c.column = append(c.column, n)
 	}
+}
+
+// EachIndex tells note the indexes that wrote the points of the head that was just cut, in time order, each with how
+// many in a row it wrote. It may instead report that they are the same as the last time.
+func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) (same bool) {
+	c.countRows(h)
 	own := c.fragments.sorted()
 	if c.listed != nil && bytes.Equal(c.column, c.listed) && slices.Equal(own, c.listedOwn) {
 		return true
