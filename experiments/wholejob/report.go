@@ -46,7 +46,7 @@ func (c *reportCommand) Run() error {
 		r.printSeconds(out)
 	}
 	fmt.Fprintln(out, &r.Job)
-	for _, print := range []func(io.Writer){r.printWaits, r.printCores, r.printCharts, r.printDrains, r.printNodes, r.printTargets} {
+	for _, print := range []func(io.Writer){r.printWaits, r.printCores, r.printCharts, r.printDrains, r.printRebuild, r.printNodes, r.printTargets} {
 		fmt.Fprintln(out)
 		print(out)
 	}

@@ -122,10 +122,40 @@ func (r *report) printDrains(out io.Writer) {
 	}
 }
 
+// printRebuild tells when each node that took part had sent and received its last replica, while another counted as dead.
+func (r *report) printRebuild(out io.Writer) {
+	var finished []time.Duration
+	for _, node := range r.nodes {
+		var dead time.Time
+		var took time.Duration
+		var before map[string]float64
+		for _, s := range node.Samples {
+			rose := func(name string) bool { return s.Values[name] > before[name] }
+			if s.Values[`nodes{state="dead"}`] > 0 && before != nil {
+				dead = cmp.Or(dead, s.At.Add(-time.Second))
+				if rose("raft_replicas") || rose("raft_checkpoints_sent_total") || s.Values["raft_catching_up_replicas"] > 0 {
+					took = s.At.Sub(dead)
+				}
+			}
+			if s.Values["node_ready"] > 0 {
+				before = s.Values
+			}
+		}
+		finished = append(finished, took)
+	}
+	if slices.Max(finished) > 0 {
+		fmt.Fprintf(out, "\t%s\nSeconds to rebuild replicas\t%s\n", finishColumns, finishCells(finished))
+	}
+}
+
 const finishColumns = "half the nodes\t90%\tthe last\twhich is"
 
+// finishCells leaves out the nodes that had nothing to do.
 func finishCells(finished []time.Duration) string {
-	sorted := slices.Sorted(slices.Values(finished))
+	sorted := slices.DeleteFunc(slices.Sorted(slices.Values(finished)), func(d time.Duration) bool { return d == 0 })
+	if len(sorted) == 0 {
+		return "\t\t\t"
+	}
 	return fmt.Sprintf("%.2f\t%.2f\t%.2f\tnode %d", percentile.Of(sorted, 50).Seconds(), percentile.Of(sorted, 90).Seconds(),
 		slices.Max(finished).Seconds(), slices.Index(finished, slices.Max(finished)))
 }

@@ -89,6 +89,25 @@ func TestOnARealCluster(t *testing.T) {
 		}
 	})
 
+	t.Run("a script's outage is replayed, and checked", func(t *testing.T) {
+		posts := o
+		posts.Fleet, posts.History, posts.Traffic, posts.Classes = mustFleet(t, "lines", 2), 0, Posts, nil
+		script := Script{Start: time.Now().Add(time.Second), Periods: []Period{{Length: 2 * time.Second, PostEvery: time.Second, Outage: replayRequest}}}
+		tally, err := script.Play(t.Context(), target, posts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var replayed int64
+		for _, second := range tally.Seconds {
+			if h := second[Replays]; h != nil {
+				replayed += h.Points
+			}
+		}
+		if want := int64(60 * 75); replayed < want-60 || replayed > want+60 || tally.Checks.Exact != 2 || tally.Checks.Wrong > 0 {
+			t.Errorf("%d points were replayed, want about %d; checks: %+v", replayed, want, tally.Checks)
+		}
+	})
+
 	t.Run("unrelated series and small panels are exact", func(t *testing.T) {
 		mixed := o
 		mixed.PanelSeries, mixed.Classes = 2, []Class{{Range: o.History, Series: 3, Weight: 1, Unrelated: true}, {Range: o.History, Series: 4, Weight: 1}}
