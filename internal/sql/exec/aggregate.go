@@ -197,6 +197,7 @@ func (g *groups) start(keyBytes int, values []value.Value) error {
 }
 
 func (r *run) aggregate(n *tree.Aggregate) source {
+	r.readWhole(n)
 	input, keyer, out := r.node(n.Input), r.keyer(n.Groups), &output{width: len(n.Groups) + len(n.Calls)}
 	calls := make([]*aggregator, len(n.Calls))
 	for i, c := range n.Calls {

@@ -111,7 +111,16 @@ func (r *run) callOf(c *tree.Call) evaluator {
 		}
 		return body(r.settings, args.values)
 	}
-	if !slices.ContainsFunc(c.Func.Params, isLong) && !isLong(c.Func.Result) {
+	if strict && len(args.copied) == 1 && len(args.computed) == 0 && !slices.ContainsFunc(c.Args, isNullConstant) {
+		place, column := &args.values[args.copied[0][0]], args.copied[0][1]
+		eval = func(in row) (value.Value, error) { // the commonest call, of one column and some constants
+			if *place = in[column]; in[column].IsNull() {
+				return value.Null, nil
+			}
+			return body(r.settings, args.values)
+		}
+	}
+	if _, compares := function.Outcomes(c.Func); compares || !slices.ContainsFunc(c.Func.Params, isLong) && !isLong(c.Func.Result) {
 		return withPlainFloats(c, eval)
 	}
 	// Such a call can be slow, and its result large. A statement may have very many, each of whose results is held until its next.
@@ -129,6 +138,11 @@ func (r *run) callOf(c *tree.Call) evaluator {
 		}
 		return v, r.worked(16 + largest/64)
 	}
+}
+
+func isNullConstant(e tree.Expr) bool {
+	c, ok := e.(*tree.Const)
+	return ok && c.Value.IsNull()
 }
 
 // isLong reports whether values of a type can be of any size.

@@ -3,6 +3,7 @@ package exec
 import (
 	"math"
 
+	"github.com/shardline/shardline/internal/sql/function"
 	"github.com/shardline/shardline/internal/sql/tree"
 	"github.com/shardline/shardline/internal/sql/value"
 )
@@ -13,7 +14,7 @@ type plainFloat func(row) float64
 
 // withPlainFloats tries a row's arithmetic on bare floats before it turns to careful, which has all the rules.
 func withPlainFloats(c *tree.Call, careful evaluator) evaluator {
-	plain := plainFloatOf(c, 8)
+	plain := plainFloatOf(c, plainDepth)
 	if plain == nil {
 		return careful
 	}
@@ -24,6 +25,31 @@ func withPlainFloats(c *tree.Call, careful evaluator) evaluator {
 		return careful(in)
 	}
 }
+
+// withPlainComparison does the same for a condition that compares two such floats.
+func withPlainComparison(e tree.Expr, careful evaluator) evaluator {
+	c, ok := e.(*tree.Call)
+	if !ok {
+		return careful
+	}
+	outcomes, ok := function.Outcomes(c.Func)
+	if !ok {
+		return careful
+	}
+	left, right := plainFloatOf(c.Args[0], plainDepth), plainFloatOf(c.Args[1], plainDepth)
+	if left == nil || right == nil {
+		return careful
+	}
+	return func(in row) (value.Value, error) {
+		if x, y := left(in), right(in); x-x == y-y {
+			return value.NewBool(outcomes[count(x >= y)+count(x > y)]), nil
+		}
+		return careful(in)
+	}
+}
+
+// plainDepth bounds the work that is done twice for a row that needs care.
+const plainDepth = 8
 
 var notPlain = math.NaN()
 

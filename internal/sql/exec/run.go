@@ -23,7 +23,7 @@ type source func(sink) error
 
 // Run starts a statement. It reads nothing before the first call of Next, and ends when ctx does, or the context of such a call.
 func Run(ctx context.Context, root tree.Node, settings *value.Settings, budget *Budget) (tree.Rows, error) {
-	r := &run{statement: ctx, call: ctx, settings: settings, slots: map[int]*value.Value{}, budget: budget}
+	r := &run{statement: ctx, call: ctx, settings: settings, slots: map[int]*value.Value{}, readsAhead: map[*tree.Scan]bool{}, budget: budget}
 	r.lasting = r.newAccount()
 	return &result{r, pull(r.node(root))}, nil
 }
@@ -34,6 +34,7 @@ type run struct {
 	settings        *value.Settings
 	slots           map[int]*value.Value
 	with            []source
+	readsAhead      map[*tree.Scan]bool
 
 	budget  *Budget
 	spare   int      // taken from the budget, and in no account
@@ -76,6 +77,10 @@ func (r *run) node(n tree.Node) source {
 	}
 	switch n := n.(type) {
 	case *tree.Scan:
+		if r.readsAhead[n] {
+			delete(r.readsAhead, n) // another part of the tree may share the node
+			return func(emit sink) error { return r.scanAhead(n, emit) }
+		}
 		return func(emit sink) error {
 			rows, err := n.Table.Scan(r.statement, n.Columns)
 			if err != nil {

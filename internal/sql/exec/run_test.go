@@ -171,6 +171,14 @@ func TestAScanThatBreaksOffFailsTheStatement(t *testing.T) {
 	}
 }
 
+func TestAFailingAggregateEndsItsScan(t *testing.T) {
+	w := &watched{Table: fleet(5, 20_000)}
+	_, err := drain(t.Context(), start(t, t.Context(), watchedCatalog{watched: w}, "SELECT sum(1 / wind) FROM scada", exec.NewBudget(1<<30)))
+	if (sqltest.Answer{Err: err}).Code() != value.DivisionByZero || w.closed != 1 {
+		t.Errorf("got the error %v, with %d scans closed", err, w.closed)
+	}
+}
+
 func TestTablesAreScannedNoMoreThanNeeded(t *testing.T) {
 	table := fleet(5, 1000)
 	for text, want := range map[string]int{
@@ -205,11 +213,22 @@ func TestAJoinWithASmallTableKeepsTheOrderOfTheLeft(t *testing.T) {
 	}
 }
 
+func BenchmarkParseAndBind(b *testing.B) {
+	tables, settings := sqltest.Catalog{fleet(0, 0)}, &value.Settings{}
+	for b.Loop() {
+		const text = "SELECT turbine, max(power) FROM scada WHERE time > now() - interval '7 days' AND wind > 3 GROUP BY 1 ORDER BY 2 DESC LIMIT 20"
+		if _, err := sqltest.Bind(b.Context(), tables, text, settings); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 func BenchmarkRun(b *testing.B) {
 	table := fleet(200, 5000)
 	for _, c := range [][2]string{
 		{"scan", "SELECT * FROM scada"},
 		{"filter", "SELECT * FROM scada WHERE wind > 12 AND turbine <> 'T7'"},
+		{"computed filter", "SELECT * FROM scada WHERE power IS NOT NULL AND power > wind * 90"},
 		{"project", "SELECT time, power * 0.001 + wind FROM scada"},
 		{"sum", "SELECT sum(power), count(*) FROM scada"},
 		{"by turbine", "SELECT turbine, avg(power), max(wind), count(*) FROM scada GROUP BY 1"},

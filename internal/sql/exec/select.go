@@ -8,18 +8,23 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// comparingSelector returns a loop without calls for the commonest condition, in which a number or a time is compared with a constant.
-// For any other it returns nil.
-func comparingSelector(e tree.Expr) selector {
+// plainSelector returns a loop without calls for the commonest conditions: that a column is not null,
+// or how a number or a time compares with a constant. For any other it returns nil.
+func plainSelector(e tree.Expr) selector {
 	c, ok := e.(*tree.Call)
-	if !ok {
+	if !ok || len(c.Args) == 0 {
 		return nil
+	}
+	column, isColumn := c.Args[0].(*tree.Column)
+	if isColumn && c.Func.Name == tree.IsNotNull {
+		return func(batch []row) ([]row, error) {
+			return selectBy(batch, column.Index, value.Value.Int, 0, [3]bool{true, true, true}), nil
+		}
 	}
 	outcomes, ok := function.Outcomes(c.Func)
 	if !ok {
 		return nil
 	}
-	column, isColumn := c.Args[0].(*tree.Column)
 	bound, isConst := c.Args[1].(*tree.Const)
 	if !isColumn || !isConst || bound.Value.IsNull() {
 		return nil

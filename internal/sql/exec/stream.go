@@ -66,10 +66,10 @@ func (r *run) filter(n *tree.Filter) source {
 type selector func([]row) ([]row, error)
 
 func (r *run) selector(e tree.Expr) selector {
-	if fast := comparingSelector(e); fast != nil {
+	if fast := plainSelector(e); fast != nil {
 		return fast
 	}
-	test := r.expr(e)
+	test := withPlainComparison(e, r.expr(e))
 	return func(batch []row) ([]row, error) {
 		kept := batch[:0]
 		for _, in := range batch {

@@ -137,7 +137,7 @@ func (t table) addTimes() {
 			micros := a[0].Int() - a[1].Int()
 			return value.NewInterval(value.Span{Days: int32(micros / value.MicrosPerDay), Micros: micros % value.MicrosPerDay}), nil
 		}, of, of)
-		t.add("date_bin", of, dateBin, span, of, of)
+		t.add("date_bin", of, nil, span, of, of).remembering(newBinner)
 		t.add("date", date, momentConverter(of, date), of).stable(true)
 	}
 	t.addCommuting(date, func(_ *value.Settings, a []value.Value) (value.Value, error) { return newDate(a[0].Int() + a[1].Int()) }, date, value.Int4)
@@ -222,11 +222,26 @@ func BinWidth(stride value.Span) (int64, error) {
 	return width, nil
 }
 
-func dateBin(_ *value.Settings, a []value.Value) (value.Value, error) {
-	width, err := BinWidth(a[0].Interval())
-	if err != nil {
-		return value.Null, err
+// newBinner makes date_bin, which remembers its last window.
+func newBinner() tree.Body {
+	var stride, origin value.Value
+	var start, width int64
+	return func(_ *value.Settings, a []value.Value) (_ value.Value, err error) {
+		if !stride.Same(a[0]) || !origin.Same(a[2]) {
+			if width, err = BinWidth(a[0].Interval()); err != nil {
+				stride = value.Null
+				return value.Null, err
+			}
+			stride, origin, start = a[0], a[2], a[2].Int()
+		}
+		if distance := a[1].Int() - start; distance < 0 || distance >= width {
+			_, into := value.FloorDivide(a[1].Int()-origin.Int(), width)
+			v, err := newMoment(subtract64(a[1].Int(), into))
+			if err != nil {
+				return v, err
+			}
+			start = v.Int()
+		}
+		return value.NewInt(start), nil
 	}
-	_, into := value.FloorDivide(a[1].Int()-a[2].Int(), width)
-	return newMoment(subtract64(a[1].Int(), into))
 }

@@ -188,7 +188,7 @@ func (g *Generator) Ordering() Statement {
 		"SELECT *, <one> IN (SELECT <one> FROM <table> WHERE b), (SELECT count(*) FROM <table> WHERE <one> = x.<one>) FROM <table> x;" +
 		"SELECT * FROM <table> WHERE $b")
 	names := strings.NewReplacer("<table>", table.Name, "<columns>", strings.Join(columns, ", "), "<keys>", strings.Join(keys, ", "), "<one>", pick(g.r, table.Of).Name)
-	template = strings.Replace(template, "$b", g.oneOf("f $C $N; f $C 'NaN'; l $C $N::int8; z $C $M; i $C 1; s $C $M"), 1)
+	template = strings.Replace(template, "$b", g.oneOf("f $C $N; f $C 'NaN'; f IS NOT NULL; -f $C abs(f); floor(f) + 1 $C $N; l $C $N::int8; z $C $M; i $C 1; s $C $M"), 1)
 	return Statement{Text: names.Replace(g.fill(template, nil, 0)), Zone: pick(g.r, Zones)}
 }
 

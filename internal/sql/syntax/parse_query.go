@@ -54,7 +54,9 @@ func (p *parser) query() *Select {
 		case p.accept("offset"):
 			once("OFFSET", q.Offset != nil)
 			q.Offset = p.expr()
-			p.acceptOne(" row rows ")
+			if _, isCall := q.Offset.(*Call); p.acceptOne(" row rows ") != "" && isCall {
+				p.refuse("ROWS after an offset that is computed")
+			}
 		default:
 			return q
 		}

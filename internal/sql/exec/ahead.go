@@ -1,0 +1,94 @@
+package exec
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime/debug"
+	"slices"
+
+	"github.com/shardline/shardline/internal/sql/tree"
+	"github.com/shardline/shardline/internal/sql/value"
+)
+
+// readWhole is called for a node that takes all its rows before it gives any, before its input is compiled.
+// If they come straight from one table, another goroutine will read it meanwhile. The statement uses no other table until that has ended.
+func (r *run) readWhole(reader tree.Node) {
+	for n := reader; !r.repeated && !slices.ContainsFunc(tree.Exprs(n), tree.Has[*tree.Subquery]); {
+		switch n = tree.Inputs(n)[0]; n := n.(type) {
+		case *tree.Filter, *tree.Project:
+		case *tree.Scan:
+			r.readsAhead[n] = true
+			return
+		default:
+			return
+		}
+	}
+}
+
+// batchesAhead is how many batches may wait. With fewer, the two goroutines wake each other for every one.
+const batchesAhead = 8
+
+type copiedBatch struct {
+	values []value.Value
+	rows   []row
+}
+
+// scanAhead scans a table on another goroutine, which it waits for.
+func (r *run) scanAhead(n *tree.Scan, emit sink) error {
+	ctx, cancel := context.WithCancel(r.statement)
+	defer context.AfterFunc(r.call, cancel)()
+	full, free := make(chan *copiedBatch, batchesAhead), make(chan *copiedBatch, batchesAhead)
+	for range batchesAhead {
+		free <- &copiedBatch{}
+	}
+	var failure error
+	go func() {
+		defer close(full)
+		defer func() {
+			if bug := recover(); bug != nil {
+				failure = fmt.Errorf("scanning %s: %v\n%s", n.Name, bug, debug.Stack())
+			}
+		}()
+		failure = copyBatches(ctx, n, free, full)
+	}()
+	defer func() {
+		cancel()
+		for range full {
+		}
+	}()
+	for b := range full {
+		if err := cmp.Or(r.cancelled(), emit(b.rows)); err != nil {
+			return err
+		}
+		free <- b
+	}
+	return cmp.Or(r.cancelled(), failure)
+}
+
+func copyBatches(ctx context.Context, n *tree.Scan, free <-chan *copiedBatch, full chan<- *copiedBatch) error {
+	rows, err := n.Table.Scan(ctx, n.Columns)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for width := len(n.Columns); ; {
+		batch, err := rows.Next(ctx)
+		if isEnd(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case b := <-free:
+			b.values, b.rows = slices.Grow(b.values[:0], len(batch)*width)[:len(batch)*width], b.rows[:0]
+			for i, in := range batch {
+				b.rows = append(b.rows, b.values[i*width:(i+1)*width])
+				copy(b.rows[i], in)
+			}
+			full <- b
+		}
+	}
+}
