@@ -11,9 +11,9 @@ The cluster can filter, divide into windows and aggregate. Something else must d
 | Part | Choice | Why |
 |---|---|---|
 | Protocol | `pgproto3` and `pgtype`, of `jackc/pgx/v5` 5.14.1 | They have every message, and the binary formats |
-| Parser | `wasilibs/go-pgquery`, at `4301e51f8dbf` | It is PostgreSQL's own grammar |
+| Parser | [Our own](#our-own-parser), for the part that only reads | The trial chose `wasilibs/go-pgquery`, which we then could not get |
 | Engine | Our own typed evaluator, which refuses whatever it has no rule for | SQLite answered 16% of random statements wrongly, and ours none |
-| `numeric` | `cockroachdb/apd/v3`, which was not tried | `2.5`, `avg` of integers and `extract` are of that type |
+| `numeric` | The integers of `cockroachdb/apd/v3`, with PostgreSQL's scales | `2.5`, `avg` of integers and `extract` are of that type |
 
 The trial programs are in `experiments/lost/sql-engines.patch`. The reference was Debian's PostgreSQL 15.18 on loopback, in the locale `C`.
 
@@ -45,12 +45,21 @@ With the chosen libraries linked in, `shardline` grew from 80.3 to 93.2 MB, and 
 
 Two ports of the grammar to Go would have no such first call, but neither was run. `pgplex/pgparser` could not be fetched. `multigres` 0.1.1 needs Go 1.26.12, and is a whole database proxy in one module. The queries of the second row are from its test data.
 
-`go-pgquery` runs C as WebAssembly, which it compiles at the first call. So `shardline sql` parses one statement before it says `ready`, and a node never calls it. It has three traps.
+`go-pgquery` runs C as WebAssembly, which it compiles at the first call. It has three traps.
 
 - **Depth.** `1+1+…` parses with 3,000 terms, and panics with 5,000. As JSON, thirty parses of 30,000 terms had not ended after 20 s. No call can be cancelled, and all share one memory, though 990 parses beside ten panics were right.
   So bound the bytes, and the depth as counted from `Scan`'s tokens, before parsing. Recover from a panic too.
 - **Each call at once keeps a stack** of 1 MiB for good, so let only a few in.
 - **The grammar is that of 17.** Version 15 refuses `1_000`, `0x10` and a subquery without an alias, so we must refuse those ourselves.
+
+### Our own parser
+
+When the work began, the module proxy refused `go-pgquery` at the trial's commit, and it has no tagged version. So it is not used.
+We did not ask for `cockroachdb-parser` again. By the trial above it cannot parse two statements that clients send, and every node would carry its 33 MB and 12 ms.
+
+`sql/syntax` descends recursively, in 2,000 lines. It has no first call, bounds its own depth, and parses and binds a ranking in 78 µs. It cannot meet a member that it has no rule for.
+The price is that we keep a grammar, and cannot always tell a syntax error from syntax that we lack: at an unexpected keyword it says that it may be either, with `0A000`.
+[The engine's entry](sql-evaluator.md) has how it is compared with PostgreSQL's.
 
 ## The engine
 

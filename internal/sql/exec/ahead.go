@@ -14,7 +14,7 @@ import (
 // readWhole is called for a node that takes all its rows before it gives any, before its input is compiled.
 // If they come straight from one table, another goroutine will read it meanwhile. The statement uses no other table until that has ended.
 func (r *run) readWhole(reader tree.Node) {
-	for n := reader; !r.repeated && !slices.ContainsFunc(tree.Exprs(n), tree.Has[*tree.Subquery]); {
+	for n := reader; !r.repeated && !slices.ContainsFunc(tree.Exprs(n), mayUseCatalog); {
 		switch n = tree.Inputs(n)[0]; n := n.(type) {
 		case *tree.Filter, *tree.Project:
 		case *tree.Scan:
@@ -24,6 +24,20 @@ func (r *run) readWhole(reader tree.Node) {
 			return
 		}
 	}
+}
+
+// mayUseCatalog reports whether computing e may reach the catalog, which is not for two goroutines.
+// A stable call on a timestamptz depends only on the zone.
+func mayUseCatalog(e tree.Expr) bool {
+	switch e := e.(type) {
+	case *tree.Subquery:
+		return true
+	case *tree.Call:
+		if e.Func.Stable && (e.Func.TakesNulls || !slices.Contains(e.Func.Params, value.Timestamptz)) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(tree.Operands(e), mayUseCatalog)
 }
 
 // batchesAhead is how many batches may wait. With fewer, the two goroutines wake each other for every one.
