@@ -33,7 +33,7 @@ type Setup struct {
 	Secret   string   `env:"SHARDLINE_SECRET" help:"The cluster's secret, from which its token is made too. Separate machines need it."`
 }
 
-// Machine is one of those that take part. The first run the nodes. A third of the others open dashboards, and the rest
+// Machine is one of those that take part. The first run the nodes. Half of the others open dashboards, and the rest
 // post, so that a tick of posts never delays a dashboard in its generator.
 type Machine struct {
 	Job      `embed:""`
@@ -252,7 +252,7 @@ func (m *Machine) serve(ctx context.Context, awaitScript func() *bench.Script) e
 // loads returns what this machine's generator plays side by side.
 func (m *Machine) loads() (loads []bench.Options, err error) {
 	index, generators := m.Index-m.Nodes, len(m.Machines)-m.Nodes
-	viewers := min(max(1, generators/3), m.Turbines)
+	viewers := min(max(1, generators/2), m.Turbines)
 	if index < viewers {
 		for _, a := range m.archives() {
 			o, err := m.viewing(a, bench.Part{Index: index, Of: viewers})
