@@ -92,3 +92,24 @@ A second run on those machines raised the load.
 
 The cores give first, at about 300 dashboards a second. The burst's 210 are 70% of that, so any four cores that go to a seal, to levels or with a node turn 0.7 s into over 2.
 The cure is less work for each dashboard, and background work that really stops. Disks, links and admission are far from their limits.
+
+## The large target, at `e0dee513`
+
+Eighteen nodes of 8 cores, with AVX-512, took 10 million points a second into 10 million series. Their tunnels shared those cores. Of each burst of 2,000, three quarters showed one farm.
+The history fell short of the target's, for lack of disk: 30 days of the `mix` for 7,200 series, 3 years of slow sensors for 800, and 20 years of ten-minute statistics for 800. That is 20 billion points.
+The balancer was still moving devices 16 minutes after the loading began, so the run began during a move.
+
+A host starved one of the five generators of dashboards, whose answers then took up to a minute to send. Its requests are left out below; with them 5,577 of 90,939 failed. All 2,449 checked series were exact.
+
+| p50/p99, ms | 1 h | 1 d | 30 d by 200 | 3 years by 200 | 20 years by 200 | Target | Posts | Failed dashboards |
+|---|---|---|---|---|---|---|---|---|
+| Healthy | 90/2,200 | 91/3,000 | 440/8,000 | 740/7,900 | 580/6,000 | 500 | 160/870 | 58 of 9,286 |
+| A node paused | 64/1,300 | 67/1,800 | 1,200/9,300 | 1,400/8,100 | 1,200/9,600 | 1,000 | 140/320 | 81 of 7,361 |
+| It wakes | 71/1,400 | 76/1,800 | 570/7,200 | 470/6,800 | 940/6,800 | 1,000 | 150/390 | 114 of 9,319 |
+| A replay, of 15 million points a second | 89/1,600 | 94/2,000 | 720/6,600 | 640/6,300 | 910/11,000 | 500 | 170/760 | 98 of 9,326 |
+| A zone is lost | 97/3,300 | 110/4,100 | 1,800/9,600 | 1,900/7,900 | 2,100/11,000 | 1,000 | 170/420 | 290 of 9,252 |
+| Its replicas are rebuilt | 120/5,200 | 130/8,900 | 1,900/6,800 | 2,200/11,000 | 1,800/11,000 | 1,000 | 170/720 | 557 of 9,259 |
+
+**Every figure for dashboards misses, because one cell is full.** At the end of the healthy burst three of the popular farm's nodes had 1,100 to 1,500 calls queued each. The twelve nodes of the other cells had none, and 53 of the 144 cores were idle.
+Of the slowest 1%'s 4.8 s, 2.8 were the queue for cores. The hosts withheld 23 cores then, and 8 to 18 in later periods. The burst took 9.3 s to drain on half of the nodes, 10.0 on 90% and 10.1 on all.
+The lost zone's replicas were rebuilt in 10, 23 and 27 s. When it fell silent, 53 posts tried only its nodes for 30 s, and were sent again.
