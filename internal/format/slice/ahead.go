@@ -79,8 +79,10 @@ func (r *Reader) readAround(first, last int) {
 }
 
 // ReadSieveAhead starts reading the pages of a sieve for the points [i, j), the rest of the tier, and the leaves of
-// the run's first lead points. Those are one read if little lies between them.
+// the run's first lead points. Those are one read if little lies between them. If not, and only a miss would need the
+// rest of the tier, that is left out where the buckets are so few that most walks have none.
 func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {
+	const fewBuckets = 128
 	offset := func(i int) int { return s.from + int(float64(s.Size())*float64(min(max(i, 0), r.n))/float64(r.n)) }
 	margin := s.PageLen() + min(i, r.n-i)/16 // pages differ in size
 	from := offset(i - margin)
@@ -94,6 +96,8 @@ func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {
 	switch {
 	case s.copied > 0:
 		end = s.to + min(s.copied, end-r.tier.gaps)
+	case r.tier.gaps-s.to > r.Price() && lead == 0 && j-i < fewBuckets*s.Points:
+		end = s.to
 	case r.tier.gaps-s.to > r.Price():
 		r.file.ahead(from, s.to, Summary)
 		from = r.tier.gaps
