@@ -56,6 +56,15 @@ We built it with 500 ms. In `burstOfAllSizes` at 1.15 times the capacity, the on
 
 [Light rounds](short-charts-at-the-peak.md#what-gained-nothing) had lost before, as they kept their age and passed all short charts. Now they count as new. In their own size's class, a flood's light rounds held up a bystander's small chart for 640 ms, so they go no lower than the largest short class.
 
+A flood from one client kept that line just short of jamming, and another client's long charts stood in it.
+
+| The other client's slowest chart, in the simulation | ms |
+|---|---|
+| Before the one line | 943 |
+| With it | 1,140 |
+| A client with several queries waiting jams the gate | 824 |
+| **A modest client's query counts as a second older** | 296 |
+
 ## Where a chart waited
 
 The log had only a chart's longest call, which left half of its time unexplained. It now [divides all of it](../docs/internals/load.md#where-a-chart-waited).

@@ -330,7 +330,7 @@ choose() {
     paged-error) set -- storage/paged/view.go 'return nil, r.err' 'return nil, ErrStalled' ;;
     paged-failed) set -- storage/paged/read.go 'r.file.forget(r.claimed())' '' ;;
     paged-stall) set -- $reads 'o.pager.Stalled() ||' '' ;;
-    paged-pin) set -- storage/paged/cache.go 'return !e.used.Swap(false) && c.evict(e)' 'e.pins.Store(0); return !e.used.Swap(false) && c.evict(e)' ;;
+    paged-pin) set -- storage/paged/cache.go 'if e.used.Swap(false) {' 'if e.pins.Store(0); e.used.Swap(false) {' ;;
     paged-summary) set -- storage/paged/cache.go 'c.laps%summaryLaps != 0' 'false' ;;
     paged-turns) set -- $reads 'o.task.Place()' 'Chore{Born: p.rt.Now()}.Place()' ;;
     esac

@@ -23,6 +23,14 @@ func (q *query) asking() limiter.Request {
 	return limiter.Request{Client: q.client, Cost: q.cost, Began: q.began, Timeout: q.timeout()}
 }
 
+// headStart is added to a query's age on the cores and disks. A modest client goes before a flood there too.
+func (q *query) headStart() time.Duration {
+	if q.permit.Modest() {
+		return tuning.HeadStart
+	}
+	return 0
+}
+
 // queue returns how long a query of some class would now wait at the nodes, in all its rounds.
 func (gw *Gateway) queue(class admission.Class) time.Duration {
 	return gw.peers.Queue(uint8(class), int(cmp.Or(gw.rounds[class].Load(), usualRounds)))
@@ -142,7 +150,7 @@ func (q *query) handOver(bytes int64, encoding time.Duration) (sent func()) {
 // encoderTurns returns chart.Answer.OnCore. An encoder with a quick reader never blocks, so without turns a few large
 // answers would keep all threads from other queries, and from the messages of writes.
 func (q *query) encoderTurns() func(step func()) {
-	rt, cores, permit, born := q.gw.rt, q.gw.cfg.Turns, q.permit, q.began
+	rt, cores, permit, born := q.gw.rt, q.gw.cfg.Turns, q.permit, q.began-q.headStart()
 	if cores == nil {
 		return nil
 	}

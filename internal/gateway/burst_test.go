@@ -131,3 +131,21 @@ func TestQueriesThatAnOutageLeftNoTimeAreUnavailable(t *testing.T) {
 		t.Fatalf("%+v", users)
 	}
 }
+
+// Long charts stand in one line on the nodes, and the other client's are as long as the flood's.
+func TestAFloodOfLongChartsDoesNotHoldUpAnotherClientsLongOnes(t *testing.T) {
+	t.Parallel()
+	w := newWorldOfCores(1, 6, 8, 2)
+	w.addWalks("a", 60, 3, 150, 0)
+	for _, n := range w.nodes {
+		n.process.Cores, n.gateway.cfg.Caches.Runs.Limit = sim.NewCores(2), 0
+		n.process.Cores.Slowness = 400
+	}
+	flood := &crowd{req: request("a", 400), count: 600, every: 8 * time.Millisecond}
+	other := &crowd{req: request("a", 400), count: 16, every: 300 * time.Millisecond}
+	flood.req.Client, other.req.Client = "flood", "other"
+	w.run(t, func() { w.release(flood, other) })
+	if other.answered != other.count || other.slowest > 500*time.Millisecond || flood.failures[cluster.Overloaded] == 0 {
+		t.Errorf("the other client: %+v\nthe flood: %+v", other, flood)
+	}
+}

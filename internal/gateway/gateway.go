@@ -260,7 +260,7 @@ func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.D
 
 func (q *query) ticket() wire.Ticket {
 	return wire.Ticket{
-		Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began, Twins: q.words.book.Twins(), Masks: true, Spare: q.spare(),
+		Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began + q.headStart(), Twins: q.words.book.Twins(), Masks: true, Spare: q.spare(),
 		Tab: q.tab,
 	}
 }

@@ -124,7 +124,7 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 		Groups: req.Groups[:0], Files: req.Files[:0], Runs: req.Runs[:0], Tasks: req.Tasks[:0],
 	}
 	if class := uint8(s.class); class < req.Ticket.Class {
-		req.Ticket.Class, req.Ticket.Age = class, 0
+		req.Ticket.Class, req.Ticket.Age = class, s.q.headStart()
 	}
 	for _, i := range tasks {
 		step, p := &s.round.Steps[i], s.owners[i].plan

@@ -22,3 +22,4 @@ mutant haste-marks-overload admission/limiter/debt.go ' && p.req.Timeout < 2*c.r
 mutant leaver-marks-overload admission/limiter/limiter.go ' || !p.expired(now)' '' ./internal/admission -run ImpatientClient
 mutant long-queries-take-turns admission/gate/gate.go 'f.isLong() && !jammed' 'jammed && false' ./internal/admission -run LongQueriesEnd
 mutant never-jammed admission/gate/gate.go 'f.isLong() && !jammed' 'f.isLong() && (jammed || true)' ./internal/admission -run AHugeQuery
+mutant no-head-start gateway/admit.go 'return tuning.HeadStart' 'return 0' ./internal/gateway -run AnotherClientsLongOnes

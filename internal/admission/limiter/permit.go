@@ -160,6 +160,16 @@ func (p *Permit) Crowded() bool {
 	return p.class().waiters > 0 || p.class().overloaded(p.l.rt.Now())
 }
 
+// Modest reports whether the request's client had lately asked for far less than another when it came.
+func (p *Permit) Modest() bool {
+	if p == nil {
+		return false
+	}
+	p.l.mu.Lock()
+	defer p.l.mu.Unlock()
+	return p.modesty != 0
+}
+
 // Finish gives back the place of a request that has done all its work.
 func (p *Permit) Finish() { p.update(func() { p.settle(true) }) }
 

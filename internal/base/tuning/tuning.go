@@ -81,6 +81,8 @@ const (
 	// Jam is a wait that no slow sync or distance explains. Work is then far costlier than it seems.
 	// A request joins no queue that is over this, or up to twice this as it waits.
 	Jam = 300 * time.Millisecond
+	// HeadStart is how much older a modest client's query counts on the nodes: about as long as those of a flood take.
+	HeadStart = time.Second
 	// RestFactor is how many times its excess wait an export rests after a step.
 	RestFactor = 3
 	// WaitShare divides a request's timeout into the longest that it may queue: by default five sixths of a second, which
