@@ -27,6 +27,10 @@ need prometheus-alertmanager prometheus-alertmanager
 need qemu-aarch64 qemu-user
 need shellcheck shellcheck
 need pyflakes3 pyflakes3
+need /usr/lib/postgresql/15/bin/initdb postgresql-15
+need javap default-jdk-headless
+[[ -f /usr/share/java/postgresql.jar ]] || packages+=(libpostgresql-jdbc-java)
+/usr/bin/python3 -c 'import pyodbc; assert "PostgreSQL Unicode" in pyodbc.drivers()' 2>/dev/null || packages+=(python3-pyodbc odbc-postgresql)
 if ((${#packages[@]})); then
   apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=120)
   ((EUID == 0)) || apt=(sudo "${apt[@]}")
@@ -42,8 +46,8 @@ golangci=$tools/golangci-lint-$golangci_version/golangci-lint
 ln -sf "$golangci" "$tools/bin/"
 
 if command -v micromamba >/dev/null; then
-  "$tools/python/bin/python" -c 'import duckdb, influxdb, pandas, pyarrow' 2>/dev/null ||
-    micromamba create -q -y -p "$tools/python" -c conda-forge python=3.13 python-duckdb influxdb pandas pyarrow
+  "$tools/python/bin/python" -c 'import duckdb, influxdb, pandas, psycopg, pyarrow, sqlalchemy' 2>/dev/null ||
+    micromamba create -q -y -p "$tools/python" -c conda-forge python=3.13 python-duckdb influxdb pandas psycopg pyarrow sqlalchemy
   [[ -x $tools/seaweedfs/bin/weed ]] || micromamba create -q -y -p "$tools/seaweedfs" -c conda-forge seaweedfs
   [[ -x $tools/minio/bin/minio ]] || micromamba create -q -y -p "$tools/minio" -c conda-forge minio-server
   ln -sf "$tools/seaweedfs/bin/weed" "$tools/minio/bin/minio" "$tools/bin/"

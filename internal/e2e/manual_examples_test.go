@@ -25,6 +25,7 @@ var (
 	manualStep = regexp.MustCompile("(?ms)^```(sh|python)([a-z ]*)\n(.*?)^```\n(?:(```text\n)(.*?)^```\n)?")
 	// A step of just this line starts a cluster, which runs until the page ends or starts another on its port.
 	clusterStep  = regexp.MustCompile(`^shardline (?:demo|up) .*--port (\d+00)\b.*\n$`)
+	sqlPort      = regexp.MustCompile(`--sql-port (\d+)`)
 	pythonImport = regexp.MustCompile(`(?m)^(?:import|from) .*\n`)
 	localAddress = regexp.MustCompile(`(?:localhost|127\.0\.0\.1):(\d+)`)
 	padding      = regexp.MustCompile(`[ \r]+`)
@@ -36,7 +37,7 @@ const patientCurl = `curl() { : > answer; command curl --retry 60 --retry-delay 
 // reader follows one page of the manual, in a directory of its own.
 type reader struct {
 	dir   string
-	ports map[int]int    // each cluster's real first port, by the page's
+	ports map[int]int    // each cluster's real first port, and that for SQL, by the page's
 	stops map[int]func() // likewise
 }
 
@@ -45,7 +46,7 @@ func TestCommandsPrintWhatTheManualShows(t *testing.T) {
 	for _, file := range must(filepath.Glob("../../docs/manual/*.md")) {
 		t.Run(strings.TrimSuffix(filepath.Base(file), ".md"), func(t *testing.T) {
 			page := string(must(os.ReadFile(file)))
-			for _, program := range []string{"bash", "curl", "jq", "awk"} {
+			for _, program := range []string{"bash", "curl", "jq", "awk", "psql"} {
 				if _, err := exec.LookPath(program); err != nil && (program == "bash" || strings.Contains(page, program+" -")) {
 					t.Skip(err)
 				}
@@ -123,6 +124,9 @@ func unpadded(text string) string {
 func (r *reader) readdress(t *testing.T, text string) string {
 	return localAddress.ReplaceAllStringFunc(text, func(address string) string {
 		port := must(strconv.Atoi(localAddress.FindStringSubmatch(address)[1]))
+		if real, known := r.ports[port]; known {
+			return fmt.Sprint("127.0.0.1:", real)
+		}
 		first, started := r.ports[port-port%100]
 		if !started {
 			t.Fatalf("no step has started a cluster at %s", address)
@@ -146,6 +150,10 @@ func (r *reader) startCluster(t *testing.T, port int, code string) {
 	if stop, running := r.stops[port]; running {
 		stop()
 	}
+	awaited := []int{port} // in the order in which their addresses are printed
+	if m := sqlPort.FindStringSubmatch(code); m != nil {
+		awaited, code = append(awaited, must(strconv.Atoi(m[1]))), strings.Replace(code, m[0], "", 1)
+	}
 	cmd := r.shell(context.WithoutCancel(t.Context()), "exec "+strings.Replace(code, fmt.Sprint("--port ", port), "--port 0", 1))
 	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
 	cmd.Stderr = cmd.Stdout
@@ -162,8 +170,10 @@ func (r *reader) startCluster(t *testing.T, port int, code string) {
 	for lines.Scan() {
 		t.Log(lines.Text())
 		if address := localAddress.FindStringSubmatch(lines.Text()); address != nil {
-			r.ports[port] = must(strconv.Atoi(address[1]))
-			return
+			r.ports[awaited[0]] = must(strconv.Atoi(address[1]))
+			if awaited = awaited[1:]; len(awaited) == 0 {
+				return
+			}
 		}
 	}
 	t.Fatalf("%s printed no address", code)

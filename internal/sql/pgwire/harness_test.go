@@ -112,7 +112,9 @@ func (h *harness) connect() *pgconn.PgConn {
 	return conn
 }
 
-func (h *harness) run(conn *pgconn.PgConn, sql string) error { return conn.Exec(h.t.Context(), sql).Close() }
+func (h *harness) run(conn *pgconn.PgConn, sql string) error {
+	return conn.Exec(h.t.Context(), sql).Close()
+}
 
 func (h *harness) wantCode(err error, code value.Code) {
 	h.t.Helper()
