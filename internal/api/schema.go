@@ -18,7 +18,7 @@ func (s *server) listSchema(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	scope.Reduce = chart.Reduction{Keep: plan.SourceLabels, Others: chart.BlankOthers}
+	scope.Reduce = chart.Reduction{Keep: series.SourceLabels, Others: chart.BlankOthers}
 	found, more, err := s.find(w, r, scope, maxListed)
 	if err != nil {
 		return err

@@ -23,6 +23,9 @@ const (
 	PolicyLabel      = "_rp"
 )
 
+// SourceLabels are those three, by which a query's FROM chooses. They are no tags.
+var SourceLabels = []string{DatabaseLabel, MeasurementLabel, PolicyLabel}
+
 // CheckName says why a series cannot have this name.
 func CheckName(name []byte) error {
 	switch {

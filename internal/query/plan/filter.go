@@ -63,7 +63,7 @@ func NameOf(s series.Series, label string) string {
 func Tags(d series.Device) func(yield func(key, value string) bool) {
 	return func(yield func(key, value string) bool) {
 		for key, value := range series.Labels(d) {
-			if !slices.Contains(SourceLabels, key) && !yield(key, value) {
+			if !slices.Contains(series.SourceLabels, key) && !yield(key, value) {
 				return
 			}
 		}

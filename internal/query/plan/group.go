@@ -79,13 +79,10 @@ func (g Grouping) expand(charts []grouped) []string {
 	return slices.Sorted(maps.Keys(keys))
 }
 
-// SourceLabels is those that FROM chooses by. They are no tags.
-var SourceLabels = []string{series.DatabaseLabel, series.MeasurementLabel, series.PolicyLabel}
-
 // unfixedLabels returns the SourceLabels in which some series of one measurement differ. FROM may have several databases, and
 // the names autogen and _none each stand for series with that label and for those with none.
 func unfixedLabels(all []series.Series) (labels []string) {
-	for _, label := range SourceLabels {
+	for _, label := range series.SourceLabels {
 		values := map[string]string{} // by measurement
 		for _, s := range all {
 			measurement, value := NameOf(s, series.MeasurementLabel), series.Value(s.Device, label)

@@ -40,14 +40,14 @@ func fieldsOf(all []series.Series) map[string]Stored {
 type Schema struct {
 	Tags    map[string]struct{}
 	Fields  map[string]Stored
-	Unfixed []string // the SourceLabels in which series of one measurement differ, if those were asked for
+	Unfixed []string // the series.SourceLabels in which series of one measurement differ, if those were asked for
 }
 
 // Schema returns the tags that a selection's sources have at any time, and the fields that they have in its range.
 func (s *Session) Schema(ctx context.Context, sel Selection, unfixed bool) (Schema, error) {
 	reduce := chart.Reduction{Others: chart.BlankOthers}
 	if unfixed {
-		reduce.Keep = SourceLabels
+		reduce.Keep = series.SourceLabels
 	}
 	found, err := s.List(ctx, allTime(sel.Sources), reduce)
 	if err != nil {

@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -45,7 +46,7 @@ func (w *Worker) list(ctx context.Context, matching *matching, req *wire.Resolve
 	endScan := sync.OnceFunc(func() { w.scans.Release(turn.flow, 1) })
 	defer endScan()
 	l := newListing(req)
-	sel.Visit = l.add
+	sel.Visit, sel.OnePerShape = l.add, wantsOnlyShapes(req, sel)
 	var failure error
 	core := core{turn: turn}
 	err := core.run(ctx, func() error {
@@ -66,6 +67,13 @@ func (w *Worker) list(ctx context.Context, matching *matching, req *wire.Resolve
 	return l.finish(func(ids []uint32) ([]int64, error) {
 		return w.cfg.Home.Count(ctx, ask.Group, ask.Index, ids, sel.First, sel.Last)
 	}), nil
+}
+
+// wantsOnlyShapes reports whether all series of one shape are listed alike. Within a range, few series surely have a point.
+func wantsOnlyShapes(req *wire.ResolveRequest, sel *home.Selection) bool {
+	keepsOthers := slices.ContainsFunc(req.Reduce.Keep, func(label string) bool { return !slices.Contains(series.SourceLabels, label) })
+	return req.Reduce.Others != 0 && !keepsOthers && !req.Reduce.Types && sel.First == math.MinInt64 && sel.Last >= math.MaxInt64-1 &&
+		!sel.Spared && !sel.Enders && (sel.Kinds == nil || *sel.Kinds != series.NumbersElseText)
 }
 
 func newListing(req *wire.ResolveRequest) *listing {

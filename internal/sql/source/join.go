@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/query/plan"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
@@ -23,7 +23,7 @@ type use struct {
 }
 
 func newJoiner(t *Table, fields, columns []int, out *Sink) joiner {
-	j := joiner{out: out, uses: map[Member]*use{}, labelNames: slices.Clone(plan.SourceLabels)}
+	j := joiner{out: out, uses: map[Member]*use{}, labelNames: slices.Clone(series.SourceLabels)}
 	for _, c := range fields {
 		j.uses[t.Members[c]] = &use{makesRow: t.Required == nil || slices.Contains(t.Required, c)}
 	}

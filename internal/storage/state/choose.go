@@ -67,10 +67,15 @@ func (rd *reading) choose() ([]*record, error) {
 		defer func() { rd.choosingSpared, rd.sure = false, nil }()
 	}
 	x, c := &rd.s.index, choice{reading: rd}
-	for _, family := range selector.Families(rd.sel.Selectors) {
-		if c.addMatches(family); rd.err != nil {
-			return nil, rd.err
+	if !rd.sel.OnePerShape || !c.addByShape() {
+		for _, family := range selector.Families(rd.sel.Selectors) {
+			if c.addMatches(family); rd.err != nil {
+				break
+			}
 		}
+	}
+	if rd.err != nil {
+		return nil, rd.err
 	}
 	for _, name := range rd.sel.Exact {
 		if !c.addExact(name) {

@@ -52,6 +52,8 @@ type index struct {
 	// found by the label's hash. Labels whose hashes collide share a list.
 	byLabel  map[uint32]postingList
 	postings []posting
+
+	shapes *atomic.Pointer[shapes] // which reads store, under the read lock
 }
 
 // namesakes are the series of one name. No two names ever get the same number, and none gets zero.
@@ -76,6 +78,7 @@ func newIndex() index {
 		devices: map[series.Device]*device{},
 		byLabel: map[uint32]postingList{},
 		byName:  map[string]namesakes{},
+		shapes:  new(atomic.Pointer[shapes]),
 	}
 }
 

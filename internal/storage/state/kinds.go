@@ -10,15 +10,10 @@ import (
 
 // add is addWanted for a series of the kinds that the read wants. It leaves text undecided if that takes a file to tell.
 func (c *choice) add(r *record) bool {
-	switch kinds := c.sel.Kinds; {
-	case kinds == nil:
-	case series.IsStale(r.name) != (*kinds == series.OnlyStale):
+	if !c.takesKind(r.name) {
 		return true
-	case !series.IsText(r.name):
-		return *kinds == series.OnlyText || c.addWanted(r)
-	case *kinds == series.OnlyNumbers:
-		return true
-	case *kinds == series.NumbersElseText:
+	}
+	if kinds := c.sel.Kinds; kinds != nil && *kinds == series.NumbersElseText && series.IsText(r.name) {
 		if numbers := c.s.index.find(r.series().Numbers()); numbers != nil {
 			if !c.s.newReading(c.index, &Selection{First: math.MinInt64, Last: math.MaxInt64}).surelyHasPoints(numbers) {
 				c.leaveUndecided(r)
@@ -27,6 +22,20 @@ func (c *choice) add(r *record) bool {
 		}
 	}
 	return c.addWanted(r)
+}
+
+// takesKind reports whether the read may want a series of this name.
+func (c *choice) takesKind(name string) bool {
+	switch kinds := c.sel.Kinds; {
+	case kinds == nil:
+		return true
+	case series.IsStale(name) != (*kinds == series.OnlyStale):
+		return false
+	case series.IsText(name):
+		return *kinds != series.OnlyNumbers
+	default:
+		return *kinds != series.OnlyText
+	}
 }
 
 // addWanted is addAnyKind for a series that the read selects, and for its enders if it wants those.

@@ -435,6 +435,7 @@ func (w *world) read() {
 		part.Finish(reading, runs, sel.Last)
 	}
 	w.checkKept(index, *sel)
+	w.checkShapes(index, first, sel.Last)
 	sealed := w.count(reading.Views, sel.Last)
 	w.busy = true
 	names, _, err := w.s.Read(index, &Selection{Exact: w.series(), First: first, Last: sel.Last, NamesOnly: true})

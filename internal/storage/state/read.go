@@ -41,6 +41,9 @@ type Selection struct {
 	Spare *atomic.Int64
 	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
 	Visit func([]View)
+	// OnePerShape lets Selectors leave out a series if another of its shape comes, and surely has a point. It must not go with
+	// series.NumbersElseText, Enders, Spared or a Trial.
+	OnePerShape bool
 	// Kinds, if not nil, narrows Selectors and Exact, which otherwise bring a field's numbers, text and stale markers.
 	Kinds *series.Kinds
 	// Enders has each series that Selectors or Exact stand for bring its series.Series.Enders too, even if it has no point in the span.
