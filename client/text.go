@@ -26,26 +26,6 @@ func (w *Windows) UnmarshalJSON(object []byte) error {
 	}{(*plain)(w), &w.FirstText, &w.LastText})
 }
 
-// decode goes around Windows.UnmarshalJSON if no series is of text, as that has each scanned twice more.
-func (a *Aggregates) decode(body []byte) error {
-	if bytes.Contains(body, textType) {
-		return json.Unmarshal(body, a)
-	}
-	type plain Windows
-	answer := struct {
-		*Aggregates
-		Series []*plain `json:"series"` // they are too large to move while the list grows
-	}{Aggregates: a}
-	err := json.Unmarshal(body, &answer)
-	a.Series = make([]Windows, len(answer.Series))
-	for i, w := range answer.Series {
-		if w != nil {
-			a.Series[i], answer.Series[i] = Windows(*w), nil
-		}
-	}
-	return err
-}
-
 // UnmarshalJSON puts strings in Text.
 func (t *Timeline) UnmarshalJSON(object []byte) error {
 	type plain Timeline
