@@ -216,7 +216,7 @@ func TestSQLScansJoinFieldsIntoRowsInPagesOfAnySize(t *testing.T) {
 		}
 		got := s.printRows(must(table.Scan(t.Context(), scanned)), columns)
 		s.wantPrinted(fmt.Sprint(table.Explain(), scanned, o.pageBytes), got, model.print(table, site, scanned, columns)...)
-		const onePiece = 32 << 10
+		const onePiece = 40 << 10 // with the list of devices
 		if o.memory.held != 0 || o.memory.peak > o.pageBytes+onePiece {
 			t.Errorf("with pages of %d bytes, a scan took %d and kept %d", o.pageBytes, o.memory.peak, o.memory.held)
 		}

@@ -9,16 +9,14 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/query/plan"
 	"github.com/shardline/shardline/internal/sql/tree"
 )
 
 const (
-	devicesPerList = 10_000
-	devicesPerPage = 1000
-	// selectorBytes bounds those of one page, and mostMatchers each of them. Both are well within a node's limits.
-	selectorBytes = 256 << 10
-	mostMatchers  = 100
+	// Each list of devices takes the nodes a pass over all the table's series.
+	firstDevices, laterDevices = 10_000, 50_000
+	devicesPerPage             = 2000
+	listedDeviceBytes          = 400
 )
 
 // Scan reads the table's rows by export, with those of one device together and in time order.
@@ -92,7 +90,7 @@ func (s *scan) joinFields(ctx context.Context) error {
 	if whole, err := s.readPage(ctx, all, nil); whole || err != nil {
 		return err
 	}
-	filter := client.Filter{Selectors: all.Selectors, Start: all.Start, End: all.End, Type: all.Type, Snapshot: all.Snapshot, Limit: devicesPerList}
+	filter := client.Filter{Selectors: all.Selectors, Start: all.Start, End: all.End, Type: all.Type, Snapshot: all.Snapshot, Limit: firstDevices}
 	var after map[string]string
 	for width := 1; ; {
 		list, err := s.Snapshot.Client.Devices(ctx, filter, after)
@@ -102,12 +100,17 @@ func (s *scan) joinFields(ctx context.Context) error {
 		if width, err = s.readDevices(ctx, list.Devices, width); err != nil || !list.Truncated {
 			return err
 		}
-		after = list.Devices[len(list.Devices)-1]
+		after, filter.Limit = list.Devices[len(list.Devices)-1], laterDevices
 	}
 }
 
 // readDevices begins with so many in a page, and returns how many the next page should have.
 func (s *scan) readDevices(ctx context.Context, devices []map[string]string, width int) (int, error) {
+	bytes := listedDeviceBytes * len(devices)
+	if err := s.Snapshot.Memory.Take(bytes); err != nil {
+		return 0, err
+	}
+	defer s.Snapshot.Memory.Give(bytes)
 	for len(devices) > 0 {
 		scope, wanted := s.scopeOf(devices[:min(width, len(devices))])
 		whole, err := s.readPage(ctx, scope, wanted)
@@ -161,24 +164,10 @@ func (s *scan) growth() float64 {
 
 // scopeOf selects the first of some devices, and returns those. It may bring others too, which have further labels.
 func (s *scan) scopeOf(devices []map[string]string) (client.Scope, map[series.Device]bool) {
-	var filter plan.Filter
-	wanted, bytes, names := map[series.Device]bool{}, 0, len(s.Scope(s.fields).Selectors[0])
-	for _, labels := range devices {
-		keys := slices.Sorted(maps.Keys(labels))
-		for _, key := range s.labelNames {
-			if labels[key] == "" {
-				keys = append(keys, key)
-			}
-		}
-		var matchers []string
-		for _, key := range keys[:min(len(keys), mostMatchers)] {
-			matchers = append(matchers, plan.Match(key, "=", labels[key])[0][0])
-			bytes += len(matchers[len(matchers)-1])
-		}
-		filter, wanted[series.NewDevice(labels)] = append(filter, matchers), true
-		if bytes += names; bytes > selectorBytes {
-			break
-		}
+	filter, n := selectDevices(devices, s.labelNames, len(s.Scope(s.fields).Selectors[0]))
+	wanted := map[series.Device]bool{}
+	for _, labels := range devices[:n] {
+		wanted[series.NewDevice(labels)] = true
 	}
 	return s.scope(filter, s.fields), wanted
 }

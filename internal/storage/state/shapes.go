@@ -99,7 +99,7 @@ func (c *choice) addByShape() bool {
 		return c.err != nil
 	}
 	x := &c.s.index
-	search := shapeSearch{choice: c, limit: c.tried + len(x.series)/2 + seriesPerPause}
+	search := shapeSearch{choice: c, limit: c.tried + min(len(x.devices), len(x.series)/4) + 2*len(known.all) + seriesPerPause}
 	for _, search.selector = range c.sel.Selectors {
 		if !search.selector.HasPattern() && x.hasFewDevices(search.selector) {
 			x.match(search.selector, c.pause, c.add)
