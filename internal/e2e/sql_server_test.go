@@ -12,6 +12,8 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +21,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/sql/sqltest"
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
@@ -230,6 +233,28 @@ func (s *site) writeLargeTable() int {
 	return devices * times
 }
 
+func TestSQLSamplesDenseSeriesAtStepsOfAnyLength(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.writeLargeTable()
+	a := s.signIn(s.startSQL(), "any", "")
+	for step, rows := range map[string]string{"7 s": "14286", "10 hours": "3"} {
+		a.want(`SELECT count(*), bool_and(value = floor(time_ns / 1e9)) FROM sampled('x{id="3"}', '1970-01-01 00:00:00.5Z', to_timestamp(100000), '`+step+`')`, rows+"|t")
+	}
+}
+
+func TestSQLScansMoreDevicesThanOneListHas(t *testing.T) {
+	t.Parallel()
+	const devices = 10_500
+	s := newSite(t, 1)
+	var lines strings.Builder
+	for d := range devices {
+		fmt.Fprintf(&lines, "m,site=S%d,id=%d|%d x=%[2]d,y=1 1\n", d%7, d, d%3)
+	}
+	s.write(lines.String())
+	s.signIn(s.startSQL(), "any", "").want("SELECT count(*), count(DISTINCT id || site), sum(x * y) FROM m", fmt.Sprint(devices, "|", devices, "|", devices*(devices-1)/2))
+}
+
 func TestSQLReadsOneSnapshotThoughANodeIsLost(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 3)
@@ -306,6 +331,26 @@ func TestSQLIsWholeOrAnError(t *testing.T) {
 	<-withdrawn
 }
 
+func TestSQLFollowsItsCertificate(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	for _, dir := range []string{"old", "new"} {
+		s.shardline("secure", "--out", dir, "--host", "127.0.0.1")
+	}
+	s.check(os.Symlink("old", filepath.Join(s.dir, "used")))
+	address := s.startSQL("--tls-cert", filepath.Join(s.dir, "used/cert.pem"), "--tls-key", filepath.Join(s.dir, "used/key.pem"))
+	trusting := func(dir string) error {
+		_, err := s.tryToSignIn(address+"?sslmode=verify-full&sslrootcert="+filepath.Join(s.dir, dir, "cert.pem"), "any", "")
+		return err
+	}
+	s.check(os.Remove(filepath.Join(s.dir, "used")))
+	if s.check(trusting("old")); trusting("new") == nil {
+		t.Error("a client that trusts another certificate connected")
+	}
+	s.check(os.Symlink("new", filepath.Join(s.dir, "used")))
+	s.check(trusting("new"))
+}
+
 func TestSQLStartsOnlyWhereItIsSafe(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
@@ -322,4 +367,34 @@ func TestSQLStartsOnlyWhereItIsSafe(t *testing.T) {
 	cmd.Env = append(cmd.Env, "SHARDLINE_LISTEN=127.0.0.1:1", "SHARDLINE_MEMORY=1", "SHARDLINE_SQL_LISTEN=nowhere")
 	out, _ := cmd.CombinedOutput()
 	s.wantText(string(out), "nowhere")
+}
+
+func TestSQLOverTheWireAnswersAsPostgreSQLDoes(t *testing.T) {
+	t.Parallel()
+	postgres, s := sqltest.StartPostgres(t), newSite(t, 1)
+	ours := s.signIn(s.startSQL(), "any", "").conn
+	byTime := regexp.MustCompile(`((?:first|last)\(\w+), time\)`) // the cluster tells the rows of one microsecond apart
+	runs, withRows, wrong := 0, 0, 0
+	for seed := uint64(101); seed < 101+*sqlSeeds && wrong < 10; seed++ {
+		tables := sqltest.Catalog{s.storeMeasurement(fmt.Sprint("scada", seed), seed, 60), s.storeMeasurement(fmt.Sprint("mast", seed), ^seed, 20)}
+		postgres.Load(t, tables...)
+		for g, i := sqltest.NewGenerator(seed, tables...), 0; i < 100; i++ {
+			statement := []func() sqltest.Statement{g.Query, g.Report}[i%2]()
+			statement.Text = byTime.ReplaceAllString(statement.Text, "$1, time_ns)")
+			want, got := sqltest.Ask(t.Context(), postgres.Conn, statement), sqltest.Ask(t.Context(), ours, statement)
+			if runs++; want.Err != nil { // a row that is not read raises no error
+				continue
+			}
+			if len(got.Rows) > 0 {
+				withRows++
+			}
+			if err := sqltest.Differ(statement, want, got); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+				wrong++
+			}
+		}
+	}
+	if t.Logf("%d of %d statements had rows", withRows, runs); 2*withRows < runs {
+		t.Error("that tests too little")
+	}
 }

@@ -2,7 +2,6 @@ package source
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"math"
 	"slices"
@@ -196,53 +195,4 @@ func heldValue(line *client.Timeline, i int) (number, text value.Value) {
 		return value.Null, value.NewText(line.Text[i])
 	}
 	return value.NewFloat(line.V[i]), value.Null
-}
-
-func (c *call) sampled() error {
-	step, err := c.length(0, "step")
-	if err != nil {
-		return err
-	}
-	hold, err := c.length(1, "hold")
-	if err != nil {
-		return err
-	}
-	if c.start == math.MinInt64 {
-		return value.Unsupported("a start before the year 1678")
-	}
-	return c.sampleSteps(c.start, (uint64(c.end-c.start)-1)/uint64(step)+1, uint64(step), hold)
-}
-
-// sampleSteps adds the values that hold at so many steps. It halves those while their states are over the budget.
-func (c *call) sampleSteps(first int64, steps, step uint64, hold time.Duration) error {
-	at := func(k uint64) int64 { return first + int64(k*step) }
-	visit := func(line *client.Timeline) error {
-		add := c.rowsOf(line.Series)
-		for i, start := range line.Start {
-			number, text := heldValue(line, i)
-			k := uint64(start-first) / step
-			if at(k) < start {
-				k++
-			}
-			for ; k < steps && at(k) < line.End[i]; k++ {
-				if err := add(at(k), number, text); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	}
-	req := &client.StatesRequest{Scope: c.scope, Hold: hold}
-	req.Start, req.End = client.Nanos(first), client.Nanos(at(steps-1)+1)
-	if steps == 1 {
-		return eachTimeline(c.client.StatesPages(c.ctx, req), visit)
-	}
-	states, err := c.client.States(c.ctx, req)
-	if !errors.Is(err, client.OverBudget) {
-		return eachTimeline(func(yield func(*client.States, error) bool) { yield(states, err) }, visit)
-	}
-	if err := c.sampleSteps(first, steps/2, step, hold); err != nil {
-		return err
-	}
-	return c.sampleSteps(at(steps/2), steps-steps/2, step, hold)
 }
