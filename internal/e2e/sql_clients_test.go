@@ -58,7 +58,7 @@ func TestRealClientsBrowseAndQuery(t *testing.T) {
 
 	t.Run("pgx", func(t *testing.T) {
 		conn := must(pgx.Connect(t.Context(), url))
-		defer conn.Close(t.Context())
+		defer conn.PgConn().Conn().Close()
 		if err := conn.Ping(t.Context()); err != nil {
 			t.Error(err)
 		}

@@ -9,7 +9,7 @@ mutant metadata-scope gateway/fields.go 'q.readable != nil ||' '' ./internal/e2e
 mutant metadata-forever node/metadata.go '&& expires && !req.Yes' '&& expires && false' ./internal/e2e -run FieldsAndDeviceLabels
 mutant metadata-restore backup/restore.go 't.Metadata = told.Metadata' '' ./internal/e2e -run RestoresBringWhat
 mutant metadata-own-backup backup/metadata.go 'b.ClusterID == t.ClusterID' 'false' ./internal/e2e -run RestoresBringWhat
-mutant markers-hidden storage/state/kinds.go 'series.IsStale(r.name) != (*kinds == series.OnlyStale)' 'false' ./internal/e2e -run StaleMarkersEndValues
+mutant markers-hidden storage/state/kinds.go 'series.IsStale(name) != (*kinds == series.OnlyStale)' 'false' ./internal/e2e -run StaleMarkersEndValues
 mutant markers-uncounted storage/state/delete.go '!series.IsStale(name)' 'true' ./internal/e2e -run StaleMarkersEndValues
 mutant markers-no-replays format/batch/shares.go 'outcome = b.WithoutMarkers(part, outcome)' '' ./internal/e2e -run NeverForbiddenOrTooOld
 mutant markers-scope api/remotewrite/remotewrite.go '&& !malformed && !forbidden' '&& !malformed' ./internal/e2e -run NeverForbiddenOrTooOld

@@ -156,10 +156,21 @@ func (c *conn) warn(code value.Code, message string) {
 	c.send((*pgproto3.NoticeResponse)(response("WARNING", &value.Error{Code: code, Message: message})))
 }
 
-// fatal says why the connection ends.
+// fatal says why the connection ends. It then reads on for a while, since a client that is still writing would only see a reset.
 func (c *conn) fatal(err error) {
-	c.send(response("FATAL", err))
-	_ = c.flush() // the client may have left
+	const linger = 5 * time.Second
+	if c.send(response("FATAL", err)); c.flush() != nil || c.arrivals == nil {
+		return
+	}
+	for end := time.After(linger); ; {
+		select {
+		case <-c.arrivals:
+		case <-end:
+			return
+		case <-c.ctx.Done():
+			return
+		}
+	}
 }
 
 // stoppably runs some of a statement's work, which stop must end. A cancel request or statement_timeout may then call that.
