@@ -208,7 +208,6 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [influxql-faults](influxql-faults.md) | InfluxQL's wrong answers, and a request that waited for itself |
 | [sql-engine](sql-engine.md) | A parser and an evaluator of our own, and the design of `shardline sql` |
 | [sql-evaluator](sql-evaluator.md) | How SQL is run and compared with PostgreSQL, and what a row costs |
-| [sql-engine](sql-engine.md) | PostgreSQL's own grammar and an evaluator of our own, and the design of `shardline sql` |
 | [sql-server](sql-server.md) | A schema by shapes, rows from exports, and what real clients needed |
 | [sql-pushdown](sql-pushdown.md) | What SQL hands to the cluster, and its speed beside DuckDB |
 | [page-times-and-drawing](page-times-and-drawing.md) | How the page reads and draws 200 series |

@@ -103,7 +103,7 @@ These rules of PostgreSQL surprised us, and each was run.
 
 ## What clients send
 
-From the server's log, and for pgx from its trace. psycopg 3 under SQLAlchemy 2, pandas, JDBC, ODBC, ADBC and Superset were not run in this trial.
+From the server's log, and for pgx from its trace. psycopg 3 under SQLAlchemy 2, pandas, JDBC, ODBC, ADBC and Superset were run [only later](sql-server.md#what-real-clients-needed).
 
 | Client | Sends | So we need |
 |---|---|---|
@@ -196,18 +196,7 @@ A hold of 1 ns mends that, but `wind > 3 OR power > 15` still lost the row witho
 The node thus gains two things: a look-up of each measurement's tags and fields, from `Session.Schema`, and a condition for aggregates, from `Condition.Require`. An older node refuses both.
 The look-up is the main risk to adding only 10 ms to a request, so measure it first on 40,000 turbines. `Schema` now merges its measurements, so it must also learn to keep them apart.
 
-### Three parts, with no file in common
-
-| Part | Owns | Lands first |
-|---|---|---|
-| Clients | `sql/value`, `sql/pgwire`, `sql/catalog`, `cmd/shardline/sql.go` and `demo.go`, `go.mod`, `.golangci.yml`, CI, `e2e/sql_clients_test.go`, `docs/manual/sql.md` and its test | `value`, the libraries and the layer |
-| Engine | `sql/tree`, `sql/function`, `sql/bind`, `sql/exec`, `sql/sqltest` (tables in memory, random statements, and a PostgreSQL to compare with), `docs/reference/sql.md` | `tree`, and then `SELECT` on tables in memory |
-| Cluster | `sql/source`, `sql/pushdown`, all changes to `client`, `api`, `query/plan`, `gateway` and `tools/exporter`, `e2e/sql_test.go`, `http-api.md`, `openapi.yaml` and the benchmarks | The look-up, and scans by export |
-
-The catalogue's own functions live in `catalog`, which hands them to `bind` as further signatures. The cluster's part also has the targets for speed, and must stop a fold that is only slow from being reported as unreachable data, as `fold_rounds.go` and `scan_rounds.go` do.
-The command is registered last, once the seeded test passes through it.
-
-## What is built
+## The shared names
 
 `query/plan` now decides what a name is (`names.go`), and joins and bounds conditions on values (`condition.go`). InfluxQL asks the store the same questions as before, and only chooses the range, such as whole weeks.
 

@@ -43,7 +43,7 @@ func TestOneSeriesOfEachShapeGivesTheSameSchema(t *testing.T) {
 				b.AddColumn(device, fmt.Sprint("s", r.IntN(1+r.IntN(int(index))))+pick("   "+series.StaleMark), []int64{int64(index)}, []float64{0}, 1)
 			}
 		}
-		s.Apply(index, 1, Encode(&Write{}, b.Split(1)[0].Data))
+		s.Apply(index, 1, Encode(&Write{ID: WriteID{Low: index}}, b.Split(1)[0].Data))
 		for range 20 {
 			sel := Selection{Kinds: []*series.Kinds{nil, new(series.NumbersAndText), new(series.OnlyStale)}[r.IntN(3)]}
 			for range 1 + r.IntN(2) {
@@ -69,10 +69,10 @@ func TestALookUpOfShapesGoesThroughTheSeriesOnlyOnce(t *testing.T) {
 	s := New(0)
 	s.Apply(1, 1, Encode(&Write{}, fleetPart(1000, sensors, 5).Data))
 	listShapes(t, s, 1, Selection{Selectors: []selector.Selector{{}}, OnePerShape: true})
-	s.Apply(2, 1, Encode(&Write{}, fleetPart(1, sensors+1, 6).Data))
-	for _, format := range []string{`{turbine!="x%d"}`, `{site="S2",turbine!="x%d"}`} {
+	s.Apply(2, 1, Encode(&Write{ID: WriteID{Low: 2}}, fleetPart(1, sensors+1, 6).Data))
+	for format, want := range map[string]int{`{turbine!="x%d"}`: sensors + 1, `{site="S2",turbine!="x%d"}`: sensors} {
 		count, found, pauses := listShapes(t, s, 2, Selection{Selectors: selectors(t, format, 1), OnePerShape: true})
-		if count != len(found) || count < sensors || pauses > 0 {
+		if count != len(found) || count != want || pauses > 0 {
 			t.Errorf("%s brought %d series of %d shapes, in %d pauses", format, count, len(found), pauses)
 		}
 	}
