@@ -1,5 +1,5 @@
 # SQL: the libraries, the engine and the design
-Status: current as a design. Only [the shared names](#what-is-built) are built, and there is no `shardline sql` yet.
+Status: current. It is the trial and the design, whose packages have since grown. [sql-evaluator](sql-evaluator.md), [sql-server](sql-server.md) and [sql-pushdown](sql-pushdown.md) have what was built.
 
 ## The problem
 
