@@ -12,7 +12,7 @@ mutant line-keeps-withdrawn gateway/write/post.go '!s.Withdraws && s.hasLeft()' 
 mutant line-keeps-all gateway/write/kept.go 'for k.stats.KeptBytes > k.most {' 'for false {' ./internal/gateway/write -run KeepsTooMany
 mutant line-keeps-devices gateway/write/kept.go 'devices = p.Source.(Parts).byDevice()' 'devices = make([]Parts, 1)' ./internal/gateway/write -run OnlyTheDevices
 mutant line-unbounded gateway/write/lane.go 'before > bound &&' 'before > bound && false &&' ./internal/gateway/write -run ShedEarly
-mutant line-memory gateway/write/line.go 'case l.makeRoom(p):' 'case true:' ./internal/gateway/write -run WithinItsMemory
+mutant line-memory gateway/write/line.go 'case !l.makeRoom(p):' 'case false:' ./internal/gateway/write -run WithinItsMemory
 mutant line-names gateway/write/lane.go 'p.work() * l.names[address]' 'p.work()' ./internal/gateway/write -run UnderAnyNames
 mutant line-in-vain gateway/write/lane.go 'l.inVainAt = now' '_ = now' ./internal/gateway/write -run FarSlower
 mutant join-spoilt gateway/write/load.go 'spoilt = spoilt || p.Stored > 0' '' ./internal/gateway/write -run WouldAlone
