@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/storage/state"
 	"github.com/shardline/shardline/internal/storage/upkeep"
 )
@@ -42,6 +43,7 @@ type replica struct {
 	repairs
 
 	claimedAll    atomic.Bool  // see claimBeforeForgetting
+	writtenAt     atomic.Int64 // when a write was last applied
 	loggedSeals   atomic.Int32 // proposed and not yet applied, if they will take long
 	overdueCounts atomic.Int32 // see countPromptly
 
@@ -125,7 +127,26 @@ func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (
 		r.loggedSeals.Add(1)
 		defer r.loggedSeals.Add(-1)
 	}
-	return r.proposeWithin(ctx, 0, state.Encode(entry, rest))
+	return r.proposeWithin(ctx, r.patienceOf(entry), state.Encode(entry, rest))
+}
+
+// patienceOf returns how long an entry may wait for a write, to share its syncs. Only those of seals and merges do, and only
+// while writes come that often.
+func (r *replica) patienceOf(entry state.Entry) time.Duration {
+	const patience = 2 * control.ShortestTick
+	switch e := entry.(type) {
+	case *state.Seal, *state.Compact:
+	case *state.Begin:
+		if len(e.Define) > 0 || e.Runner != 0 {
+			return 0
+		}
+	default:
+		return 0
+	}
+	if r.svc.Runtime.Now()-time.Duration(r.writtenAt.Load()) > patience {
+		return 0
+	}
+	return patience
 }
 
 // proposeWithin lets the entry wait so long for others, and leaves the deadline to the caller.

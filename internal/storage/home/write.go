@@ -187,6 +187,7 @@ func (r *replica) gatherTime(header *WriteHeader) time.Duration {
 
 // noteWrite starts a seal if one is due.
 func (r *replica) noteWrite() {
+	r.writtenAt.Store(int64(r.svc.Runtime.Now()))
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
 		r.svc.wake.Notify()
 	}
