@@ -167,13 +167,25 @@ func (r *rig) inTheStoreAndBack(check func()) {
 	}
 }
 
-// awaitOffload waits as the command does.
+// awaitOffload waits as the command does. With windows of seconds, some merge has always just made a new copy. It is then
+// enough that every copy has gone which the nodes had when nothing was first due.
 func (r *rig) awaitOffload(m *sim.Machine) (o *admin.Offload) {
+	var first map[cluster.FileID]bool
+	allHaveGone := func() bool {
+		copies := r.copiesToGo()
+		if first == nil {
+			first = copies
+		}
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(copies)), func(id cluster.FileID) bool { return first[id] })
+	}
 	r.Await(recoveryLimit, func() error {
 		r.Sleep(time.Second)
 		return r.on(m, time.Minute, func(ctx context.Context, n *node.Node) (err error) {
 			if err = n.Leaders.Seal(ctx); err == nil {
 				o, err = n.Offload(ctx)
+			}
+			if err == nil && r.shortWindows && o.To != "" && len(o.Former)+len(o.Problems) == 0 && o.DueFiles+o.RecalledFiles == 0 && allHaveGone() {
+				return nil
 			}
 			if err == nil && !o.Done {
 				err = fmt.Errorf("offloading stands at %+v", *o)
@@ -182,6 +194,30 @@ func (r *rig) awaitOffload(m *sim.Machine) (o *admin.Offload) {
 		})
 	})
 	return o
+}
+
+// copiesToGo returns the slices that any node has, but for those whose windows are too recent to be offloaded.
+func (r *rig) copiesToGo() map[cluster.FileID]bool {
+	copies, recent := map[cluster.FileID]bool{}, map[cluster.FileID]bool{}
+	for _, m := range r.InService() {
+		n := r.nodes[m.Process]
+		if n == nil {
+			continue
+		}
+		for _, group := range n.Store.Groups() {
+			has, _ := n.Store.List(group)
+			for _, id := range slices.Concat(has.Sound, has.Damaged) {
+				copies[id] = true
+			}
+		}
+		for _, g := range n.Home.Led() {
+			for _, f := range g.State().FilesOf(cluster.SliceFile) {
+				recent[f.Ref.ID] = !r.topology().Offloads(f.Span().Last(), m.Process.Wall().UnixNano())
+			}
+		}
+	}
+	maps.DeleteFunc(copies, func(id cluster.FileID, _ bool) bool { return id.Kind() != cluster.SliceFile || recent[id] })
+	return copies
 }
 
 // objects returns the paths of those in all stores.
