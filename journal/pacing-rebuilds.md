@@ -29,10 +29,10 @@ Six nodes in three zones shared three cores, with 300,000 series at 375,000 poin
 
 | In turn | p99 of dashboards, ms | Slowest | p99 of writes | The rebuild, s |
 |---|---|---|---|---|
-| Before | 315; 497 | 633; 833 | 132; 157 | 1.5; 1.5 |
-| After | 81; 87 | 112; 137 | 122; 123 | 1.5; 2.0 |
+| Before | 315; 497; 379 | 633; 833; 747 | 132; 157; 159 | 1.5; 1.5; 1.5 |
+| After | 81; 87; 79 | 112; 137; 136 | 122; 123; 103 | 1.5; 2.0; 2.5 |
 
-The changes were not measured apart on real nodes. In the simulation, removing any of the first two or the last fails a test.
+Only the third run has all the changes, and they were not measured apart. In the simulation, removing the first, the second or the last fails a test.
 
 ## Wrong guesses
 

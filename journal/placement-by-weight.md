@@ -84,3 +84,14 @@ A trial of 1,000 processes with 400 farms left the fullest disk at 7.85 times th
 
 Each case came to rest. No exception divides a span, so the disks are even only once devices have moved. With one group a node, a group of four times the mean fills a disk with one span. So there it may now have only twice the mean, and 0.9 of the devices move after a load, not 0.54.
 Placing old spans by free space, outside the cell, would need no transfers. It was not built, as each such span costs a board more calls.
+
+On real nodes, `experiments/cells -days 18 -place-by farm` gave these, in one run each. A large farm has 200 turbines.
+
+| Nodes; farms | Fullest disk | Calls of a large farm's board: `lttb`; grid |
+|---|---|---|
+| 6; 32 | | 6.0; 1.0 |
+| 48; 112, of which a large one is 0.4 cells | 1.15, at rest 330 s after the load | **6.4; 1.4** |
+| 48; 32 over 35 days, of which it is 1.4 cells | Not at rest after 8 minutes | **16.3; 2.6** |
+
+The aim was no more calls than on six. A farm that fills a cell must lie in several. A smaller one probably loses by having groups on both trios of its cell, and by exceptions.
+The exceptions were planned anew 12 times before they came to rest, probably as slices were still shrinking after the two rounds of transfers.
