@@ -251,8 +251,8 @@ func TestSQLScansMoreDevicesThanOneListHas(t *testing.T) {
 	for d := range devices {
 		fmt.Fprintf(&lines, "m,site=S%d,id=%d|%d x=%[2]d,y=1 1\n", d%7, d, d%3)
 	}
-	s.write(lines.String())
-	s.signIn(s.startSQL(), "any", "").want("SELECT count(*), count(DISTINCT id || site), sum(x * y) FROM m", fmt.Sprint(devices, "|", devices, "|", devices*(devices-1)/2))
+	s.write(lines.String() + "m,site=S0,id=only y=1 1")
+	s.signIn(s.startSQL(), "any", "").want("SELECT count(*), count(DISTINCT id || site), sum(x * y) FROM m", fmt.Sprint(devices+1, "|", devices+1, "|", devices*(devices-1)/2))
 }
 
 func TestSQLReadsOneSnapshotThoughANodeIsLost(t *testing.T) {

@@ -2,10 +2,14 @@ package pgwire
 
 import (
 	"context"
+	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/sql/source"
 )
+
+// signInRetry outlasts an election, and still tells of a wrong address soon.
+const signInRetry = 3 * time.Second
 
 // SignInTo returns a Config.SignIn for a cluster. The password is the only token that a connection's requests have.
 // Give the client's configuration a Transport, which all connections then share.
@@ -17,12 +21,13 @@ func SignInTo(cluster client.Config, memory source.Memory) func(context.Context,
 		if err != nil {
 			return nil, err
 		}
-		cfg := source.Config{Client: c, Database: database, Memory: memory}
-		trial := source.Open(cfg)
+		own.RetryFor = signInRetry
+		brief, _ := client.New(own) // as before
+		trial := source.Open(source.Config{Client: brief, Database: database})
 		defer trial.Close()
 		if err := trial.Take(ctx); err != nil {
 			return nil, err
 		}
-		return func() Snapshot { return source.Open(cfg) }, nil
+		return func() Snapshot { return source.Open(source.Config{Client: c, Database: database, Memory: memory}) }, nil
 	}
 }

@@ -15,6 +15,7 @@ import (
 const (
 	// Each list of devices takes the nodes a pass over all the table's series.
 	firstDevices, laterDevices = 10_000, 50_000
+	sampleDevices              = 1000
 	devicesPerPage             = 2000
 	listedDeviceBytes          = 400
 )
@@ -37,7 +38,7 @@ func (t *Table) Scan(ctx context.Context, columns []int) (tree.Rows, error) {
 // scan is one reading of a table.
 //
 // An export brings one field of all devices after another, and a row needs all fields of one device. So a scan reads pages that
-// fit its memory. It begins with the whole table, then takes fewer devices at a time, and then less of one device's time.
+// fit its memory. If the whole table does not, it takes fewer devices at a time, and then less of one device's time.
 type scan struct {
 	*Table
 	joiner
@@ -85,23 +86,40 @@ func (s *scan) streamOneField(ctx context.Context) error {
 	return err
 }
 
+// joinFields begins with some devices of one field. The nodes find those far sooner than all series, and a LIMIT may need no others.
 func (s *scan) joinFields(ctx context.Context) error {
-	all := s.Scope(s.fields)
-	if whole, err := s.readPage(ctx, all, nil); whole || err != nil {
+	sample, err := s.listDevices(ctx, s.fields[:1], sampleDevices, nil)
+	if err != nil {
 		return err
 	}
-	filter := client.Filter{Selectors: all.Selectors, Start: all.Start, End: all.End, Type: all.Type, Snapshot: all.Snapshot, Limit: firstDevices}
-	var after map[string]string
-	for width := 1; ; {
-		list, err := s.Snapshot.Client.Devices(ctx, filter, after)
-		if err != nil {
+	width, done := 1, map[series.Device]bool{}
+	if sample.Truncated {
+		if width, err = s.readDevices(ctx, sample.Devices, width); err != nil {
 			return err
 		}
-		if width, err = s.readDevices(ctx, list.Devices, width); err != nil || !list.Truncated {
-			return err
+		for _, labels := range sample.Devices {
+			done[series.NewDevice(labels)] = true
 		}
-		after, filter.Limit = list.Devices[len(list.Devices)-1], laterDevices
+	} else if whole, err := s.readPage(ctx, s.Scope(s.fields), nil); whole || err != nil {
+		return err
 	}
+	for after, most := map[string]string(nil), firstDevices; ; most = laterDevices {
+		list, err := s.listDevices(ctx, s.fields, most, after)
+		if err != nil || len(list.Devices) == 0 {
+			return err
+		}
+		after = list.Devices[len(list.Devices)-1]
+		left := slices.DeleteFunc(list.Devices, func(labels map[string]string) bool { return done[series.NewDevice(labels)] })
+		if width, err = s.readDevices(ctx, left, width); err != nil || !list.Truncated {
+			return err
+		}
+	}
+}
+
+func (s *scan) listDevices(ctx context.Context, fields []int, most int, after map[string]string) (*client.DeviceList, error) {
+	scope := s.Scope(fields)
+	filter := client.Filter{Selectors: scope.Selectors, Start: scope.Start, End: scope.End, Type: scope.Type, Snapshot: scope.Snapshot, Limit: most}
+	return s.Snapshot.Client.Devices(ctx, filter, after)
 }
 
 // readDevices begins with so many in a page, and returns how many the next page should have.

@@ -7,7 +7,6 @@ type Code string
 
 // The codes, named as in PostgreSQL's manual.
 const (
-	ConnectionFailure         Code = "08006"
 	ProtocolViolation         Code = "08P01"
 	FeatureNotSupported       Code = "0A000"
 	CardinalityViolation      Code = "21000"
@@ -16,7 +15,6 @@ const (
 	InvalidDatetimeFormat     Code = "22007"
 	DatetimeFieldOverflow     Code = "22008"
 	DivisionByZero            Code = "22012"
-	InvalidRegularExpression  Code = "2201B"
 	CharacterNotInRepertoire  Code = "22021"
 	InvalidParameterValue     Code = "22023"
 	InvalidTextRepresentation Code = "22P02"
@@ -39,7 +37,6 @@ const (
 	AmbiguousFunction         Code = "42725"
 	GroupingError             Code = "42803"
 	DatatypeMismatch          Code = "42804"
-	CannotCoerce              Code = "42846"
 	UndefinedFunction         Code = "42883"
 	UndefinedTable            Code = "42P01"
 	UndefinedParameter        Code = "42P02"
@@ -50,9 +47,7 @@ const (
 	TooManyConnections        Code = "53300"
 	ProgramLimitExceeded      Code = "54000"
 	StatementTooComplex       Code = "54001"
-	CannotChangeParameter     Code = "55P02"
 	QueryCanceled             Code = "57014"
-	AdminShutdown             Code = "57P01"
 	SystemError               Code = "58000"
 	SnapshotTooOld            Code = "72000"
 	InternalError             Code = "XX000"
