@@ -34,7 +34,8 @@ So a scan reads pages of up to 16 MiB. It tries the whole table, then fewer devi
 
 - A selector for each device spent a quarter of the node's CPU on parsing. Devices that differ in one label now share one, and two fields of the fleet went from 3.5 to 4.3 s to 2.1 to 2.4. Their plain export takes 0.9 to 1.2.
 - All 60 fields took 39 s, in one run, and their plain export 55. The process stayed under 300 MB.
-- `SELECT * … LIMIT 10` takes **1.5 to 1.7 s**, since an export and a list of devices each begin with a pass over all series.
+- `SELECT * … LIMIT 10` took 1.5 to 1.7 s, since an export and a list of devices each begin with a pass over all series. A scan now first lists 1,000 devices of one field, and begins with those if there are more. That takes 83 to 99 ms.
+  It costs a small scan one more request: one turbine's rows took 5 to 12 ms before and 10 after, and the two fields 2.4 to 2.6 s.
 - With a page smaller than one row, empty windows shrank to 1 ns and the scan never ended. An empty page now always grows.
 
 `sampled` uses `states`, and so needs no new reducer and agrees with it on holds and text. Where points are far denser than steps, it asks for each step's nanosecond by itself. The costs that choose between the two are estimates.
