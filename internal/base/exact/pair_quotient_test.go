@@ -17,7 +17,7 @@ func TestPairDividesAsTotalDoes(t *testing.T) {
 			pair.Add(v)
 			total.Add(v)
 		}
-		n := 1 + r.Int64N(1<<r.IntN(12))
+		n := 1 + r.Int64N(1<<r.IntN(29))
 		if got, want := pair.Quotient(n), total.Quotient(n); math.Float64bits(got) != math.Float64bits(want) {
 			t.Fatalf("%+v over %d: got %x, want %x", pair, n, got, want)
 		}
