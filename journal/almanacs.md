@@ -61,3 +61,15 @@ An almanac takes under 1 KB for a week of a series, and we would rather pay that
 3. Aggregates do not use almanacs, so those of sparse series over years still read the store.
 4. Building reads through the cache on disk, and pushes out what charts have read.
 5. Planning still goes through every run, which is the part of a chart that grows with its windows.
+
+## How it works in 0.7.0
+
+### Thinning, and when an almanac is built
+
+Levels stay on the nodes when their slices leave, so they must take little space. An [offloaded](../docs/internals/offloading.md) slice keeps only its levels of 7 minutes and more. If no run of it is **dense**, with 262,144 points a window, it is also **thinned**: a run keeps picks only with 64 points for each cell of its span, and extremes and sums with 128. It keeps no picks of 6 hours and more.
+The slice of a [wide span](../docs/internals/copies.md#spans) is spared if a quarter of the group's points there lie in dense slices.
+
+Steps of 6 hours and more, which at 1,500 points begin at half a year, are served by **almanacs**. Each has one group's offloaded slices in a **season** of 32 weeks. It takes all of a series' runs there as one **joined run**, and has the levels of that.
+A joined run of up to 7,168 points keeps them all, and only the levels with 8 points in a cell. So ten years meet 17 runs and no store, however sparse the series is.
+
+The group's leader builds an almanac from the store, about 8 s after the last due slice of its season has moved, and the other replicas copy it. It reads only the series whose slices have changed.

@@ -27,3 +27,13 @@ A first backup after the upgrade could have read everything. That would hold up 
 | Ask only about objects older than 90 days, or rely on the scrub to keep them warm | That holds for Amazon alone |
 | A `HEAD` for each, inside the listing | It knows only Amazon's header, and the sweeps of offload stores would pay too |
 | **Read one byte of each object whose class is not known to be ready** | Chosen. It asks what a restore would. It keeps such objects in the frequent tier |
+
+## How it works in 0.7.0
+
+### What a backup takes for damaged
+
+An object is damaged if it is missing, archived, unreadable, or has other bytes than its checksum says. A listing can vouch for an object by its exact size, and any other is read. If its class of storage does not show whether it is archived, its first byte must be read too.
+A backup also reads each object that it would share, and replaces it if it is damaged, unless the last backup names it and the store last modified it before that backup began.
+An object's time cannot tell its upload from a change soon after, so each upload is read back once. The start of a backup is the store's time for the latest catalogue, so no node's clock has a say.
+
+Rot changes neither size nor time, so backups also **scrub**. The hash of an object's key gives it one moment in every 30 days. A backup reads the objects whose moment lies between its base's time and its own, and these spans leave no gap.

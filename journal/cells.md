@@ -152,3 +152,32 @@ The history check ran `place-by,kill,place-by,backup,grow,place-by` twice, on th
 5. **Growth takes groups from a trio by their numbers**, and so cuts farms that are then gathered: up to 15% of the devices move when a cluster grows by half. Choosing by the farms would save that.
 6. **A cold board reads on two nodes of six,** as its round goes to the fewest.
 7. **Not measured:** boards on 1,000 processes, and a rush that lasts long enough to spread a farm over cells.
+
+## How it works in 0.7.0
+
+### Trios, cells and changes of members
+
+**From groups to nodes.** Nodes form **trios** that span the failure domains. Two trios are a **cell**, and an odd trio joins the last cell. Every trio has equally many groups.
+Each group divides the six nodes of its trio and the next trio of its cell into two halves, in one of four ways. Its replicas lie on one half. Its [spans](../docs/internals/copies.md#spans) of history alternate between both halves, so no node has two in a row.
+One half would still have all of a series that skips every other span. So leaders look for a series of eight windows or more that one node has whole, and the control leader sends one of its spans to the next cell.
+
+| Event | What happens |
+|---|---|
+| Nodes join | Each three form a trio, which takes whole groups from the others. Until then they only hold single copies that even out the disks, and stand in for dead nodes |
+| A node is drained | A spare node takes its place. Without one, its trio ends and the other trios take its groups |
+| A group splits | The child is born empty, and gets devices as any light group does |
+| There are under four trios, or more trios than groups | There are no cells, and slices lie [as they do without a label](../docs/internals/copies.md#choosing-holders) |
+
+### Balance
+
+Farms differ in size and popularity, so the control leader weighs all devices every few seconds, or less often in a large fleet. It moves some from each overloaded cell or group to a light one. A group gives devices only within its cell.
+
+| Measure | A cell is overloaded above | A group is overloaded above |
+|---|---|---|
+| Series read in about the last ten minutes. A read on the grid counts an eighth | Twice the mean, and what keeps a quarter of its nodes busy | 4 times the mean, and what keeps a quarter of its replicas busy |
+| Bytes | 1.12 times the mean | 4 times the mean, or as little as twice with under 16 groups or under two for each node |
+
+Bytes count only once they have been steady for 30 s and nearly all slices have their tiers. So nothing moves for their sake during a backfill, or while the last move's slices are being merged.
+
+A farm moves whole if it is less than half a cell by all three measures. A larger farm may take two cells for each that it would fill, and is gathered again if it has come to lie in more.
+A new farm falls into one group at first. If that group's index fills before the farm has been divided, its new series get 503. They get 400 `no_room` only once nothing has moved for 30 s.

@@ -31,3 +31,10 @@ A replica still takes a checkpoint once it holds back 64 segments, after 15 minu
 | After, with coded rows | 162 | 0.5 | 198 |
 
 Release 0.6.1 wrote 4.5 bytes a point for 7,000 devices of `mixed`. That load was not run again. The copies for heirs have not changed.
+
+## How it works in 0.7.0
+
+### When a replica takes a checkpoint
+
+A replica takes a checkpoint once it has applied twice the bytes that the checkpoint would have. Its heads count eight times, since the log has their points already, so under load a checkpoint follows a seal.
+So does a group's only voter before it deletes slices that have been replaced, unless its disk has no space for one.

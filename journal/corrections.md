@@ -49,3 +49,9 @@ Three nodes and the command shared three cores with a simulation, with data in m
 | Rename 144 points | 0.1 s |
 | Rename two series of 7.8 million | 1.6 s |
 | Rename 40,000 series of 144 | 16 s, in 200 steps |
+
+## How it works in 0.7.0
+
+### A replacement that fails before its entry
+
+Until step 3 nothing is erased, so a failure only leaves dead slices. That happens if devices leave the group, if a slice loses all its [holders](../docs/internals/copies.md#the-files-of-open-jobs), after two minutes with no step, or after 15 s if the gateway has gone or given up.

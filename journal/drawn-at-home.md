@@ -97,3 +97,15 @@ For `m4`, the cut column's leaves were read to find its ends, and then its pyram
 - The first closed end kept the stored end of a run that was not the chart's last. The property test found that at its 21st seed, once its runs were cut at edges of cells.
 - The week's 3.4 reads had been measured with a live end, which has an allowance of its own. A week in the past takes 2.
 - A first table of cold reads showed 2 KB for a series. The nodes had restarted, but the page cache had their files.
+
+## How it works in 0.7.0
+
+### A chart at its replica
+
+The newest runs have no levels yet, and may lie on other nodes. The replica **borrows** those that it lacks, in one call to each of the fewest holders, and keeps them among its [copies of runs](../docs/internals/queries.md#copies-of-popular-runs). That moves a few KB a series, once after each seal.
+
+A replica sends the plan in place of a line that needs a detour, exceeds the group's share of the query's memory, has over 20 raw points outside its levels for each that it shows, or lacks a run after 60 ms.
+The gateway then takes a second round to fetch the levels and the raw points, and follows the links itself.
+
+`shardline_query_series_total` counts the series of grid charts and of aggregates by what answered: `levels`, `slices` or `both`. `shardline_query_series_drawn_total` counts those that a replica finished,
+`shardline_query_lines_resumed_total` those that went on from a kept line, and `shardline_query_borrowing_calls_total` the replicas' own calls, which an answer's headers leave out.

@@ -1,6 +1,6 @@
 # Helpers for a popular farm
 
-**Stands.** In a rush, other nodes sample a cell's series from pages that they read at its holders. [placement.md](../docs/internals/placement.md#helpers) has the rule.
+**Stands.** In a rush, other nodes sample a cell's series from pages that they read at its holders. [placement.md](../docs/internals/placement.md#cells) has the rule.
 
 ## The problem
 
@@ -55,3 +55,18 @@ At 1,400 the helpers' two cores were full too. In one pair of 5 s bursts of 450,
 - **That a queue is reason enough.** With both cells flooded, 57% of the answered boards went to helpers, which only makes them dearer. A group must now be popular too, and 0 to 10% do.
 - **That the share of the last 32 charts would do.** It takes a gateway 0.6 s to see, and boards were refused meanwhile. A streak of two lets 20% of a flood through, so it is three.
 - **That the idlest holder shows the queue.** A gateway has seldom heard from all three, and takes the others for idle.
+
+## How it works in 0.7.0
+
+### The rules of a rush
+
+A burst of dashboards is over long before devices could move. So while a cell is in a **rush**, gateways send its series to **helpers**: any nodes of its own cell and the next three. A helper samples all of a series' sealed runs as one piece. It reads the pages that it needs from the holders, and caches them like its own.
+
+| Question | Rule |
+|---|---|
+| When does a rush begin? | A gateway finds a queue of 20 ms, and twice its own, at the holders of a popular group. That is one with three of its charts in a row, or whose trio or cell has 1.6 times its share of the last 32 |
+| When does it end? | 10 s after the last such queue, or once the group is no longer popular |
+| Which helper? | All gateways take the same for each 16 series, so a page moves once. A gateway helps itself with short series, and those of which it has [copies](../docs/internals/queries.md#copies-of-popular-runs) |
+| What if it fails? | The series goes back to its holders. So it does if the pages would take the chart near its budget |
+
+Charts on the grid, refreshes, aggregates and offloaded slices get no helpers. `shardline_query_series_helped_total` and `shardline_slice_helper_read_bytes_total` show their work.

@@ -102,3 +102,13 @@ There five groups share one cache of the files' gaps. At 8 MiB it thrashed, and 
 
 48 nodes on one machine took 75 million shuffled points by way of hubs, while three nodes were paused for 2 s in turn and a fourth was killed. No write failed, the slowest took 1 s, and the 18 series that were checked were exact.
 The simulation pauses and kills the hub itself.
+
+## How it works in 0.7.0
+
+### What a hub keeps and costs
+
+A hub gathers the parts of all gateways, sends each leader one call in each period, and waits for the cut. Its period is about as long as its slowest leader takes, up to 256 ms. A write to 256 groups thus makes 8 calls.
+
+A hub is one of the replicas of the block's first group. It keeps nothing, so if it falls silent, gateways just turn to the next replica. They send any part that a hub has failed to store straight to its leader, under the same ID.
+
+Such a write waits for the slowest of all its groups, often for half a second. Loading history that way needs about a thousand requests in flight. Requests that each hold a span of one device are several times cheaper.

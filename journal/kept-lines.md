@@ -64,3 +64,13 @@ That host was faster. On a like one, beside other clusters, 0.5.0 took 20.4, 17.
 - A start that retention cuts is never drawn at a replica, so it is never kept. The cut-off moves each minute, and its front needs raw points. A front from the holder that meets a kept line would mend that.
 - Series with no level of the step still take a second round: 43% of `scada` for a day, and all for an hour. Lending a span of a run, and suspending the classic sampler's walk, would let them be kept too.
 - A merge of long runs costs a second round until its side file is built, and then one drawing.
+
+## How it works in 0.7.0
+
+### What a kept line has
+
+A replica keeps each line that it draws for the second time, as far as the series is sealed. The next chart of that series with the same method, step, start and `gaps` copies those bytes, and draws only the newer runs and the head. It reads no file, whatever other
+series it asks for. A live chart's start moves once in 32 steps, and its line is then drawn from the levels once more.
+
+A kept line has its encoded blocks or parts up to the last **settled** pick, its gaps and its count. For `lttb-time` it also has the outlines and sums of its last two cells, whose picks later points can still change. That is about 6 KB, or 18 by `m4`.
+Kept lines take a quarter of the [memory for copies](../docs/reference/operations.md#memory-and-cores), and the least recently used go first.

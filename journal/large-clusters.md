@@ -115,3 +115,29 @@ Scouts now look every 5 s, and fetch before they are copied. `TestGatewaysCopyTh
 1. The rig's 2,000 parts a second each make a round of Raft, and the nodes were 70% busy at 0.7 of their capacity. A pause leaves 20 s of those writes in the sockets, and most are stored only after their 4 s.
 2. Fifty cold gateways make 50,000 connections, and every run answered little in its first 4 to 8 s.
 3. Small charts were refused in every flood: 136 to 160 of 200.
+
+## How it works in 0.7.0
+
+### What changes with the number of nodes
+
+**At any size,** a read of the cut turns to the other voters only after 20 ms and twice the leader's usual time. A silent node may be alive on a disk so old that it knows none of today's members, so the leader calls such nodes. It calls at most 32 a second, and sends the topology only to those that lack it.
+
+**From 65 nodes on,** nodes avoid acting all at once.
+
+- A call that no client waits for does not search for the leader. It leaves that to its node's heartbeats, and repeats about once in their period. Other calls ask one voter at a time who leads.
+- Reads leave the leader alone for a second once the other voters have been quicker.
+- Each node has its own moment for heartbeats. One that wakes from a pause waits a random part of the period, and for some seconds gives its peers up to 2 s more before it calls them silent.
+- Work quickens a node's [pulses](../docs/internals/failure-detection.md#whether-to-replace-a-leader) for 2 s, and not for 10.
+- A stall stops the writes of all groups, and would have them all seal just as its backlog arrives. So a burst counts as ended only after 30 to 40 ms more of quiet for each further node.
+- A gateway rations its pings, probes and echoes, and copies its lists of labels from a [scout](../docs/internals/queries.md#finding-the-series).
+
+**From 200 nodes on,** the five voters get no home replica and no slice. They allow their leader 300 ms more of silence. A node that takes a dead voter's place passes on its data.
+
+**From 251 nodes on,** heartbeats come every 4 ms times the number of nodes, and not every second. `/health` fails after two periods and 3 s without an answer.
+
+The last two, like differences, need [cluster version](../docs/internals/versions.md) 5.
+
+#### Starting
+
+From 65 nodes on, such a poll is spread out, and comes at most every 5 ms times the number of nodes and groups. Each node also spreads the comparison of its files with the groups' lists over 40 ms for each further node.
+So on 1,000 nodes `/ready` may take a minute, though the node serves meanwhile.

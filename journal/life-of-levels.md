@@ -91,3 +91,11 @@ While a node must work beside 0.6.1, any new kind of file comes on top of the ol
 4. A merge of a whole season joins its runs. That is the almanac, and it still needs the points. On disk it would also help: ten years cost 26 ms there, and 5 from almanacs.
 
 Steps 1 to 3 remove about 300 lines, and add the choice of files to copy. Step 4 removes only the almanacs' own loop.
+
+## How it works in 0.7.0
+
+### When side files and overviews are written
+
+A side file of a past window is written again without the levels that its overview has, if those are two fifths of it, as with sparse series. A replica puts the whole together again for another that lacks it.
+
+A live slice whose runs have under 2,048 points waits a fiftieth of a window, by when the clock has merged it, if every replica holds it.

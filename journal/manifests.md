@@ -77,3 +77,9 @@ Shorter lists of the files, in the state and the holder, took the heap from 11.4
 2. **Smaller copies.** A checkpoint and a copy have about 110 bytes for each shelved slice, which is 50 MB for 20 years of a full group. The same blocks would mend that.
 3. **Manifests by series.** A read of one series fetches whole manifests. That is cheap while the cache holds a group's, and a small node with long history fetches them for each read.
 4. **A group with no replica left** could start from its copy. Today the override still refuses.
+
+## How it works in 0.7.0
+
+### When a copy of the state is made
+
+A copy is due 16 s after slices have changed or points have been deleted, or after 2 s in a busy group that is not merging. It is made at most every 33 s, and at no more than 512 KiB a second.

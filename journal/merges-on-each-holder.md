@@ -31,3 +31,14 @@ Sending only the tiers would save both, but needs a file that is put together fr
 Two races needed a rule. Once the files are listed, the third holder's repair would pull what it has nearly made, so repair waits for the merge. And a late merge could replace a pulled copy with other bytes, after that copy had been promised to others, so a holder's own merge replaces nothing.
 
 A holder whose last input is still on its way fetches that, and does not give up. Merges begin just after a seal, which has only two copies at first.
+
+## How it works in 0.7.0
+
+### Holders that differ or lag
+
+| A holder that | Does |
+|---|---|
+| Reports other bytes, or fails | Pulls the listed files |
+| Lacks over half of the inputs' bytes, or is away | The same, or repair does later |
+
+One holder merges for all if the merge builds [tiers](../docs/internals/storage.md#tiers), which cost more to build than to send, or if its inputs are offloaded or lie on other nodes.

@@ -140,3 +140,17 @@ Tiny files in memory, with `--slice 1m` and one point for each series and window
 
 One thing grew faster than the job. The audit of any one group sorted all of a node's files, under the lock that reads take: 9% of a repair's CPU. Files are now listed by group. Each patrol still goes through a group's windows, for
 0.3% of a core at 16,700 of them.
+
+## How it works in 0.7.0
+
+### When a client ignores the list of gateways
+
+A list only saves work, so no read may depend on it.
+
+| If | The client |
+|---|---|
+| It reaches its node at another address than `self`, as through a proxy or a tunnel | Ignores the list |
+| A listed address cannot be reached, or leads to another cluster | Sends it no read and no token. Each new connection begins with a health check, which must give the cluster's ID, and every answer must have that ID too |
+| It has a proxy for that address, or a transport whose connections it cannot see | Leaves that address out |
+| A gateway is killed, paused or cut off during a read | Repeats the read on one of its own `URLs`, as the other gateways may be out of reach too |
+| A gateway refuses its token | Keeps to its `URLs` from then on |

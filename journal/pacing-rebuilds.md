@@ -39,3 +39,10 @@ Only the third run has all the changes, and they were not measured apart. In the
 - A newcomer's [restart rule](restart-rule.md) causes an election, in which the warden saw no leader, and so took its nodes for free.
 - A zone's nodes are given up a moment apart. The first rebuilds chose the next to die as their newcomers, so an absent node now counts as busy.
 - One look at the queue does not show a burst, as even a flooded node has gaps.
+
+## How it works in 0.7.0
+
+### Turns of rebuilds
+
+Each new member costs its leader a checkpoint, so the replicas of dead nodes are rebuilt in turns: a node sends or takes one group's state at a time, and the groups with the fewest replicas and domains left go first. A move that has taken 20 s no longer holds up others.
+A leader whose node has a queue of queries waits up to 10 s before it adds a member, unless the group is short of voters. Gateways ask a move's newcomer last.

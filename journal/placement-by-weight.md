@@ -95,3 +95,10 @@ On real nodes, `experiments/cells -days 18 -place-by farm` gave these, in one ru
 
 The aim was no more calls than on six. A farm that fills a cell must lie in several. A smaller one probably loses by having groups on both trios of its cell, and by exceptions.
 The exceptions were planned anew 12 times before they came to rest, probably as slices were still shrinking after the two rounds of transfers.
+
+## How it works in 0.7.0
+
+### Exceptions and stand-ins
+
+**Exceptions even out the disks.** Each node's fair share is an equal part of the bytes, but a small disk's stops where it is 60% full, or as full as the whole cluster. If a node holds over 1.15 times its share, the control leader commits **exceptions**, which give single spans other holders.
+That needs seven nodes, and about one device or more for each three. With exactly three failure domains each has a third of the bytes, so a smaller domain's disks are fuller.

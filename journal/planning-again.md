@@ -40,3 +40,11 @@ With one of 100 series overtaken, a chart moved 32 to 92% more than without the 
 A chart with late points in more runs than it can copy now spends its budget on copies before it asks for the seal. The replica keeps those copies for the next chart.
 
 Folds, scans and listings still start again as a whole. A fold's sheets are merged as they arrive, so one group's cannot be taken back.
+
+## How it works in 0.7.0
+
+### Slices that are newer than the snapshot
+
+The holder reads such a slice, with holes over the points that came after the snapshot. Where the two kinds are finely mixed, with over 32 changes in a series' run or under 64 points for each, it gets a **mask** of one bit a point instead. Only a run of up to 16 points is fetched by the replica.
+
+If that work would not fit again, or the plan has no memory left for the seal's runs, the points are fetched as long as the whole [budget](../docs/internals/queries.md#what-really-moves) has room for them.

@@ -41,3 +41,15 @@ A gateway of 0.6.1 does not say, so its parts are refused in doubt, in words tha
 We first wrote a test in which the oldest delete is the first to be forgotten. The record goes by logged ages, so among deletes of the same second any may be.
 
 The timekeepers' clocks are taken to run at one rate. A post that has waited for an hour may be misjudged if it came within the drift of that hour.
+
+## How it works in 0.7.0
+
+### Who knows an age, and what the record keeps
+
+| The age of | Is known by | Until |
+|---|---|---|
+| A write | Its gateway. The kernel tells when the connection's latest bytes came | Later bytes hide that, if the request is still unread |
+| An erasure | Its **timekeepers**: the leader that began it, and from [cluster version](../docs/internals/versions.md) 7 the voters that answered meanwhile. The record has each one's uptime | They have all rebooted, or off Linux restarted. Each has 250 ms to answer |
+
+The record keeps 2 MiB of packed extents, which is about 4,000 short ones, and 128 KiB of those over an hour old. The leader logs each age whenever it has doubled, so that all replicas forget alike.
+The oldest merge into one **vague** extent, which tells only that a point may have been named. So does an erasure that is 30 days old, or of a release before 0.6.1.

@@ -28,3 +28,10 @@ No rule brings sparse series under 35% with their overviews. Each takes the 90-d
 Young runs are soon merged: three hours at 100% would be 2% of a week's disk, and 0.14% of 90 days'. So the rule stays, and **both cases miss the 35%**.
 
 [levels-kept-once](levels-kept-once.md) has since removed the 24%.
+
+## How it works in 0.7.0
+
+### Which runs get levels
+
+A run gets levels if it has 1,024 points, and those of over a day if it has 8,192. It gets those that have on average 16 points in a cell of picks, 32 in one of extremes,
+and 128 in one of sums. Below that, the raw points are about as cheap. Charts of under 200 points, and steps of under a minute, use no level.

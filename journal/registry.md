@@ -58,3 +58,9 @@ Joining texts would have let `{site="south"} # }` hide the scope in a comment, s
 
 An action that failed whenever its record did would make exports and overrides depend on one group. So a record waits a second, and then waits in memory.
 We first skipped that second while any record was waiting. But `create` always leaves one, as it has no cluster yet, and a test then lost all of a node's first two seconds to a kill.
+
+## How it works in 0.7.0
+
+### An owner's room for boards
+
+An owner's room for boards is checked in a node's copy. So that entry carries the copy's version and the room that is left, and has no effect if more than that has been saved since. The node then checks again.

@@ -38,3 +38,11 @@ The second check is left out when a rename is resumed, since the other kinds may
 
 `import --replace` of an unchanged file lost a value too, if that point had expired since the export: the span erased the spared value, and the file's point was too old to store.
 The entry now brings each series' last such point as its spared value. Leaving expired times alone would have ignored a correction of that value, and refusing would have stopped every file that reaches back to the cut-off.
+
+## How it works in 0.7.0
+
+### What a rename's step logs and reads
+
+A step's erasure logs a bar that names no points. A write whose sender has left is thus stored under the old name, where a delete would have kept it out.
+
+The topology lists the renames that have begun and not ended, each by its command, for `status`.

@@ -64,3 +64,14 @@ Replicas still move after 30 s, since they are small and a group stops at its ne
 - At first the control leader kept the time. Its restart began the wait anew, so each control voter now keeps it.
 
 The price is 15 minutes more with two copies after a real loss. `admin drain` ends the wait.
+
+## How it works in 0.7.0
+
+### What repair does at each event
+
+| Event | What happens |
+|---|---|
+| A read or the scrub finds damage | The read goes to another copy, and the slice is fetched again. The disk is now suspect, so the node reads all its other slices too, and is not ready until it has |
+| A node is gone, draining or new | Leaders have slices copied to their new holders, many at once, and log the move. Each new holder first pulls those with the fewest copies, from all their holders. It keeps its copy while the entry is on its way. A span's slices that leave all their holders are logged in one entry, unless they are short of copies |
+| A slice with no other holder is missing | The group's list may be old. So the node keeps the unknown files that may have replaced the slice, and adds `.unknown` to the name of one whose ID is used again |
+| A drained node is to be removed | Each group's leader waits for its [open jobs](../docs/internals/copies.md#the-files-of-open-jobs). It then asks the node and the holders about its slices, and the holders read their copies |

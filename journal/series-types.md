@@ -103,3 +103,14 @@ A statement about text thus costs a round or two more. In `FROM a, b`, a compari
 - A subquery's column of text cannot be compared, and ties of `first`, `last` and `mode` go by code where InfluxDB goes by the alphabet. Text has not been compared with a real InfluxDB.
 - `import` leaves out the words in a column that also has numbers, such as InfluxDB 2's `_value`.
 - The page lists only numbers. The history check writes text and reads its states, but only the simulation deletes it.
+
+## How it works in 0.7.0
+
+### Memory and time for strings
+
+No plan tells how many bytes of strings a range has. So a query first reserves a little **room**, at least 256 KiB, and divides it among the groups that it asks. A replica stops once its group has more than its share, and a holder unpacks no block that is larger than the room.
+Those groups are asked again with eight times the room, up to the limit of 16 MiB, and then a few at a time. The query's permit holds three times the room, for the copies on the way, or on a small node three quarters of the memory for queries. Before the answer is written, it also holds the strings with all their repeats.
+
+An export fetches about 2 MiB at a time, and waits for a permit before each fetch that may be large. For formulas it reserves room as a query does, and keeps only the codes.
+
+A pattern can take seconds over one string. So matching pauses every few milliseconds, also inside a string, and ends there if its query has. Only a small pattern that starts with `^` runs through a string at once, which takes some tens of milliseconds at most. One that has used up the `timeout` is refused just before that ends.

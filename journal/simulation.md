@@ -49,3 +49,17 @@ delete its data before the leader had heard of the latest layout (consensus seed
 
 A seed's history changes with any change to the code, so a kept seed soon tests something else. We keep them, but what
 holds a fix in place is a script, and a mutant that shows the script failing.
+
+## How it works in 0.7.0
+
+### The main tests
+
+`TestRecoveryUnderFaults` runs 3 to 6 nodes, some with small voters, and in half of its runs while groups split. Half of its faults keep one machine away, so that groups begin [reigns](../docs/internals/replication.md#reigns). It ends with a power cut, after which all groups must lead within 5 s without one machine.
+
+Other tests in `sim/promises` add tiers, the grid and folds, deletes, replacements, backups, restores, refused requests, refreshes and upgrades, or require every request to succeed within 1 s during one outage. These go further:
+
+| Test | Does |
+|---|---|
+| `TestFoldsAcrossSplits` | Folds snapshots from before and after a split |
+| `TestDerivedSeriesUnderFaults` | Compares formulas, states and bins with their reference |
+| Package `sim/overload` | Offers three times the capacity of simulated cores and disks |

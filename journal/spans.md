@@ -1,6 +1,6 @@
 # Spans
 
-**Stands.** Four windows share their holders, and old ones merge into slices of 4, 16 or 64. [spans.md](../docs/internals/spans.md) has the rule.
+**Stands.** Four windows share their holders, and old ones merge into slices of 4, 16 or 64. [spans.md](../docs/internals/copies.md#spans) has the rule.
 
 ## The problem
 
@@ -70,3 +70,30 @@ So 200 series would take about 11,800 requests, and the target is 6,000. The gri
 - Steady late points were first left out of a merge by their age. They then kept their windows waiting for ever. Now all slices count as calm after 20 minutes.
 - A grid test failed once the holders changed. The cause was [an older fault](bugs/paused_holder_delays_manifest.md) that the former layout had hidden.
 - The page's test of outages looked for a device that had lost under six hours, and failed whenever its slices had already merged into 16. It now takes one that has lost at most 16 of its 24. After a wait for the merges, the old form failed and the new one passed twice.
+
+## How it works in 0.7.0
+
+### Pivots
+
+A span lies where one of its windows, its **pivot**, did before [cluster version](../docs/internals/versions.md) 7, when each window had holders of its own. The others move there after the rise, the latest first.
+While a span waits to leave all its holders, its new slices join it there, so that overlapping runs stay together.
+
+### The jobs, and what spans meet
+
+So with weekly windows a series reaches 64 weeks up to one point in 10 s, 16 weeks up to one in 2.3 s, and 4 weeks up to 1.7 Hz.
+
+#### The jobs
+
+The leader **surveys** 64 windows at a time, latest first, once they have had no new points for a while, or after 20 minutes. It reads their manifests only if the slices' outlines show that there may be work.
+
+Each job is an ordinary [merge](../docs/internals/storage.md#compaction) of about 16 slices, and moves all of a series' runs in the span at once. Series that can reach different lengths get different slices, so a later merge of sparse series reads no dense ones.
+The jobs take the turns of other [rewrites](../docs/internals/storage.md#tiers), and `shardline status` counts their slices as still to be rewritten.
+
+#### What spans meet
+
+| What | How |
+|---|---|
+| Late points | They are sealed into the span of the runs that they lie among, since a query merges overlapping runs on one node. If a seal races a merge, they are moved there at once |
+| Merges, deletes, expiry | A wide span is kept like any old window |
+| Offloading | A slice is due when its span's last window is. A merge of offloaded slices reads and writes the store once |
+| Backups | Each merge makes new files to upload. A cluster at version 6 refuses a backup with wide slices |

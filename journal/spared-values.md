@@ -53,3 +53,13 @@ So a value may be missing, but none is wrong. `TestAFormulaHoldsNoValueThatNeeds
 
 **Expired time is not exact,** and cannot be, as its exact states are its points. A value shows from its own time on, with nothing before it.
 If two texts or markers followed a number, only the later one is left to end it, so the number seems to hold between them.
+
+## How it works in 0.7.0
+
+### What each event does to a spared value
+
+| Event | The spared value |
+|---|---|
+| A delete or a replacement covers its time | Goes. An earlier expired point takes its place only if that is logged or still stored. A replacement's entry brings its own last expired point |
+| A rule is relaxed | Stays. The leader logs it first, as the tombstone takes the `x`s, so the change waits for their slices |
+| A transfer | Comes by `Bestow`, as do the points that the taker refuses as too old. The latest wins |

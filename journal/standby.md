@@ -78,3 +78,15 @@ Ten minutes show no large merge. Each merge at the source adds its points to wha
 - Strings with [one hash](../docs/internals/strings.md#strings-with-the-same-code) that take turns are fetched point by point. 2,900 of them among 17,000 others of 4 KB made an export take 40 s, and a round 52 s. Fetching strings by their places would end that.
 - Each round moves the time that retention counts from, so by the code it fails any transfer of devices that is under way on the standby. A change of label there would take longer.
 - A standby makes no backups. It could, between rounds.
+
+## How it works in 0.7.0
+
+### What comparing points allows
+
+Step 3 compares points and not files, which has several consequences.
+
+- A merge at the source costs the standby a comparison, and no write.
+- The standby may have any number of groups, and any placement.
+- An attempt that fails is simply repeated, and writes only what is still missing.
+- If the earlier image has been pruned, the node goes by the cluster's own list of files. It must then compare nearly all of history.
+- A promotion undoes an unfinished attempt by the same steps, with the pinned snapshot in place of the backup.

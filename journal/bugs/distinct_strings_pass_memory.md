@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The limit of 16 MiB held for each group, and no permit counted the strings until they had come.
 
-**Fix.** A query reserves room first and divides it among its groups, as [strings.md](../../docs/internals/strings.md#memory-and-time) says. The node peaks at 185 MiB, and at 194 with 1.6 GB and 80 queries. Exports had the same fault: 16 at once took 432 MiB, and now 192. The first fix missed exports of formulas with patterns, which took 676 MiB, and now 227 under many names.
+**Fix.** A query reserves room first and divides it among its groups, as [strings.md](../series-types.md#memory-and-time-for-strings) says. The node peaks at 185 MiB, and at 194 with 1.6 GB and 80 queries. Exports had the same fault: 16 at once took 432 MiB, and now 192. The first fix missed exports of formulas with patterns, which took 676 MiB, and now 227 under many names.
 
 **What lost.** Reserving the whole limit for each query of text would let a small node run one at a time.
 

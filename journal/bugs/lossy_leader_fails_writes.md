@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** At such a loss TCP carries far less than the node's groups need, and pulses mostly pass. A link counted as narrow only if one echo was missing for 1.6 s, and a group needed that verdict from both followers at once.
 
-**Fix.** One [rule](../../docs/internals/failure-detection.md#nodes-that-are-too-slow-to-lead) for lossy links, thin links and starved nodes. Peers time a course of echoes beside a witness's, and a node about which two complain has all of them shut it out. Complaints wait for cluster version 6.
+**Fix.** One [rule](../../docs/internals/failure-detection.md#whether-to-replace-a-leader) for lossy links, thin links and starved nodes. Peers time a course of echoes beside a witness's, and a node about which two complain has all of them shut it out. Complaints wait for cluster version 6.
 
 **What failed.** With shorter limits and each peer judging alone, verdicts seldom overlapped, and lucky trials gave the leads back. Whole courses for busy nodes failed `TestAFloodOnSlowSyncsIsStillRefused` at 6 seeds of 16.
 

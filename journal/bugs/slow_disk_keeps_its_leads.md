@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** That bound judges a single sync, so it must be high, or every hiccup would move the leads.
 
-**Fix.** A second verdict goes by many syncs: see [failure-detection.md](../../docs/internals/failure-detection.md#one-way-links-and-stalled-disks). Both nodes of a pair reach it from the figure that pulses already carry.
+**Fix.** A second verdict goes by many syncs: see [failure-detection.md](../../docs/internals/failure-detection.md#whether-to-replace-a-leader). Both nodes of a pair reach it from the figure that pulses already carry.
 It waits for cluster version 7, as a node of 0.6.1 would hand the lead straight back. A leader that is leaving its group still hands over to a slow node, or a move to slower disks would never end.
 
 **Tests.** `TestALeaderOnASlowDiskHandsOverUntilThatIsMended`, `TestDisksThatAreAllSlowMoveNoLead` and `TestADiskIsSlowOnlyIfMostOfItsSyncsAreSlowerThanAnothers`.
