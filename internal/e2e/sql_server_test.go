@@ -279,6 +279,16 @@ func TestSQLReadsOneSnapshotThoughANodeIsLost(t *testing.T) {
 	a.want("SELECT count(*) FROM m", fmt.Sprint(rows/8*7+2))
 }
 
+func TestACursorOverATableFunctionKeepsTheSnapshotOfItsDeclaration(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.write("m,id=a x=1 1000")
+	a := s.signIn(s.startSQL(), "any", "")
+	must(a.rows("BEGIN; DECLARE c CURSOR FOR SELECT value FROM lttb('x', '1970-01-01', '1970-01-02', 10)"))
+	s.write("m,id=a x=2 2000")
+	a.want("FETCH ALL c", "1")
+}
+
 // Each request of a scan fails in turn, and the statement with it. A cancel withdraws the request that is waiting.
 func TestSQLIsWholeOrAnError(t *testing.T) {
 	t.Parallel()

@@ -42,6 +42,7 @@ type memorySnapshot struct {
 }
 
 func (s memorySnapshot) Databases(context.Context) ([]string, error) { return []string{"wind"}, nil }
+func (memorySnapshot) Take(context.Context) error                    { return nil }
 func (s memorySnapshot) Close()                                      { s.h.open.Add(-1) }
 
 func (s memorySnapshot) Table(ctx context.Context, schema, name string) (tree.Table, error) {

@@ -113,6 +113,11 @@ func (c *conn) bindQuery(query *syntax.Select, s *statement, m *pgproto3.Bind) (
 	r := &result{budget: c.server.Budget, snapshot: c.snapshot(), usedAt: time.Now()}
 	r.ctx, r.stop = context.WithCancelCause(c.ctx)
 	err := c.stoppably(r.ctx, r.stop, func() error {
+		if _, isCursor := s.command.(*syntax.Declare); isCursor { // a table function would wait for the first FETCH
+			if err := r.snapshot.Take(r.ctx); err != nil {
+				return err
+			}
+		}
 		var names tree.Catalog
 		names, r.settings = c.catalogOver(r.ctx, r.snapshot)
 		values, err := parseParams(s.params, m, r.settings)

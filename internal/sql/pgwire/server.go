@@ -25,6 +25,8 @@ import (
 // Snapshot is what one statement reads.
 type Snapshot interface {
 	catalog.Source
+	// Take fixes it now. Otherwise its first use does.
+	Take(context.Context) error
 	Close()
 }
 
