@@ -37,3 +37,9 @@ With 40,000 turbines of 10 series each in 400 sites of uneven size, and three no
 - The tree has two levels, and its labels are remembered by the browser, not the board.
 - A conflict shows no difference between the versions, and replaced versions are not kept.
 - Panels cannot be reordered.
+
+## How it works in 0.7.0
+
+### What a new variable changes
+
+A new variable takes the place of the first value that the panels name, and is added to selectors that name none. Panels that name another value or compare several stay as they are, and so do series without that label. A farm that a turbine is compared with stays whole, in the same panel, in another or as a band, and follows only the site. If you choose a site that lacks the chosen turbine, the page takes that site's first, and a turbine takes its own site.

@@ -55,3 +55,15 @@ Three nodes and the command shared three cores with a simulation, with data in m
 ### A replacement that fails before its entry
 
 Until step 3 nothing is erased, so a failure only leaves dead slices. That happens if devices leave the group, if a slice loses all its [holders](../docs/internals/copies.md#the-files-of-open-jobs), after two minutes with no step, or after 15 s if the gateway has gone or given up.
+
+### What counts as a gap in a replacement
+
+One wrong time, as in a row that was cut short, could widen that span by years. So nothing is sent if stored points lie in a **gap** of a series of the file. Correct the time, or pass `--across-gaps` if those points are to go.
+
+A gap is a series' only step, or one that is over ten times as long as its usual step, if one of these is also true.
+
+- It lasts 300 days or more.
+- It is the first or the last step of ten or more points.
+- It is longer than all other steps together, and at most a tenth of the points lie beyond it.
+
+DuckDB cuts times to whole microseconds, which can leave a series' last old point just past its span. So nothing is sent if a series has only such times, and a stored point lies later in its last microsecond. `--cut-times` replaces that point too, one series at a time.

@@ -70,3 +70,66 @@ A plain `CREATE DATABASE` with no default stated anywhere leaves `autogen` the d
 ## Durations
 
 We first refused Parquet's durations by name. But their unit is stated, so they are stored in seconds. Intervals have months, and stay refused.
+
+## How it works in 0.7.0
+
+### Names, zones and doubts
+
+Names come from the rows of headings and the flags, and never from what the columns contain.
+
+1. The headings are the row that names the time. If no row does, they are the row with a distinct name for every column. If several rows fit, import asks for `--heading-line`.
+2. If those headings repeat or have gaps, and joining them with the row below or above makes them distinct, the two are joined: `T1 power`, `T2 power`.
+   A caption reaches up to the next, as a merged cell does. The last covers as many columns as the widest before it, and further headings that repeat.
+3. A name that still repeats is numbered, as in `power (column 4)`. A column with no heading is `column_3`, and a flag can name any column in that way.
+
+`--heading-line N` takes that row alone, `--heading-line N,M` joins two, and `--no-headings` takes none. Titles, settings, units, comments and footers need no flag.
+Import also asks for that flag before it starts a series for a joined column that the cluster has under another reading of the two rows, such as `power` for `T1 power`. That takes a token that may read.
+
+A file states its zone only by a remark that has nothing else, in a title or in the time's heading. A remark is a line, or one `name: value` of a line that has several.
+
+| Where | Examples |
+|---|---|
+| The time's heading | `Time (UTC+1)`, `created_utc`, `Zeit [Europe/Berlin]`, `Date Time, GMT-06:00` |
+| A title | `Time zone: Europe/Berlin`, `All times are UTC-6`, `UTC offset: -05:00`, `Clock: UTC +5,5 hrs`, `Time zone: UTC+1 (no DST)` |
+
+Anything else that may speak of a zone makes import ask for `--timezone`:
+
+- An abbreviation such as `CST`, `Local time`, a remark on summer time, or other words about the times or the clock.
+- Any further word beside a zone, or unknown words in the brackets of the time's heading.
+- Another zone anywhere, also in a footer, in the time of an export, or in a column.
+- A remark on a season beside a zone, or any setting that is on or off beside a zone that has summer time.
+
+A title that has none of those is plain, and changes nothing.
+
+| The file has | Pass |
+|---|---|
+| Only dates like `01/02/2024` | `--day-first` or `--month-first` |
+| Times in another form | `--time-format`, or `--epoch` for numbers |
+| Several columns of times that differ, unless they are those of extremes, such as `Gust time` | `--time-column`, and `--skip-column` for the values of the others |
+| A column like `min` that may be a part of the time | `--value-column`, or a `--time-column` for each part |
+| A start and an end in one cell | `--span-start` |
+| Times of day like `13.50` | `--decimal-hours` or `--time-format` |
+| The hour that summer time repeats, or skips | `--repeated-hour`, or a `--timezone` that is an offset |
+| A column for each hour of the day | `--heading-line` stores each as a daily series |
+| Only numbers like `1,234` or `1.234`, and no readings that prove the decimal mark | `--decimal` |
+| Rows with too few or too many cells | `--ragged-rows`, if only empty cells at their ends differ |
+| A column of cells like `5 kW`, or of integers too long for float64 | `--skip-column` or `--tag-column` |
+| A series of only `none`, `nil` or the like | `--marks text` or `--marks empty` |
+| A backslash before a quote, in a row that is no valid CSV | `--escape backslash` or `--escape none` |
+| Text that is neither UTF-8 nor marked as UTF-16 | `--encoding` |
+| A delimiter other than a comma, tab, semicolon or bar | `--delimiter` |
+
+A second table, data above the headings, an unclosed quote and a truncated compressed file must be corrected.
+
+Import stops at any sign that it would mix several devices in one series. `--skip-tag-check` says that there is only one.
+
+| The sign | Pass |
+|---|---|
+| A column of varying text that is no plain remark, or numbers under a heading like `Turbine` | `--tag-column`, or `--value-column` if they are readings |
+| A column that tells apart rows of one time, or whose values come in rounds or blocks | The same |
+| A tag that is empty in some rows | `--empty-tag above` or `--empty-tag none` |
+| A caption or comment between rows of data, unless it repeats the top or says only something like `# restarted` | Split the file |
+| A folder with `=` in its name, such as `turbine=T1`, unless it is a `year`, `quarter`, `month`, `week`, `day`, `date`, `dt` or `hour` | `--label` |
+| The same name as another file of the command | `--measurement` |
+
+A title above the table never gives a label.

@@ -41,3 +41,15 @@ declared dead.
 The surviving control replica may lack the latest cut. Raising the cut *after* the override leaves a moment, or a crash, in which
 an older one is served. So the home groups are overridden first and leap past any index that a cut can name. Their
 committed positions then go into the first snapshot of the new control group, which makes that one atomic step.
+
+## How it works in 0.7.0
+
+### Which member a directory is
+
+| Its directory has | The process is |
+|---|---|
+| The file `topology`, or else `runs` | The member that the file names. It is refused if `runs` is of another cluster than the seeds'. |
+| Nothing, and the process has a `--name` | The member of that name, or else a new one. |
+| Nothing, and the process has no `--name` | The member that is at its address now, if that was named for an address. Otherwise it is new, and is named for its address, with `-2` added if that name is taken. |
+| A damaged `topology`, and no `runs` | The member that an empty directory would be. It cannot join as a new one. |
+| A log, and neither file | Refused. If the log has nothing, the directory counts as empty. |

@@ -77,3 +77,14 @@ Such a node takes up to 300 MiB, as its index alone fills the limit. A write's w
 - The limit rests on measurement and slack, not on a proof: steps that are under way go on allocating while the brake is on. None of these runs had a quiet machine.
 - Under the wider load, exports of 185,000 series and more were broken off, as they were before the brake. In the run that we traced, each was a listing of names that ran out of the export's `timeout`.
   A node under 1 GiB lists one group at a time, and a flood of look-ups was queueing for that.
+
+## How it works in 0.7.0
+
+### The small shares
+
+| For | Share of `--memory` | When it is used up |
+|---|---|---|
+| What deletes keep for earlier snapshots | Under 1/8, out of the index's share | Deletes get 503 for a minute or so. |
+| How far each recent delete has come | About 1/16 | The oldest is forgotten. If that delete was cut short, repeating it gets 400. |
+| The IDs of deletes | Up to about 10 MB | The oldest are forgotten. |
+| The outcomes of the last minute's writes, in case a gateway must ask again | Under 1/16 | The oldest are forgotten. A write whose outcome is then needed gets 503. |

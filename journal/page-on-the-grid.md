@@ -72,3 +72,20 @@ Six faults had right data and a wrong picture. Each came of a threshold that had
 
 The server cannot state the last fact either. The spread of intervals is in no summary, so it would have to read every raw time of a chart that now reads none.
 A sum of squared intervals in each run's summary would do it, at the price of a new slice format. Without that, an unsteady sensor's outage is sure to be found from three steps up: in our test it was first missed at 2.7.
+
+## How it works in 0.7.0
+
+### Edges, parts and scales
+
+A chart, its tooltip and its CSV have only points of the range on screen, and always each series' first and last. By M4 they also have its lowest and highest. The axis fits those points. A series that had begun and has no line in the range, such as a stopped turbine, is named under the legend.
+
+A line runs on towards the nearest raw point beyond each edge. Where that would be steep enough to look like a spike, it goes on level and dashed. Only a line with no point in the range is scaled by where it crosses.
+
+**LTTB** and **M4** draw on [the grid](../docs/reference/http-api.md#the-grid), so a live chart's past changes only when its points do, its start crosses a tile, or the step changes. Where an edge cuts a step, the part inside shows its own first, last, lowest and highest point, which takes two more small requests.
+
+A panel of up to 256 series that is over the [budget](../docs/reference/limits.md#queries) of one request is read in parts, on one snapshot. So 200 series fit over any range that one of them fits, by any method and with gaps. Series that ended before the range do not count. If they are tens of thousands, only series with a point in the range are drawn, and the others are not named. A duration for gaps that finds too many gaps is still refused.
+
+#### Scales
+
+Series of one quantity always share a scale, so a failing turbine lies far below the others. The name tells the quantity, digits aside, so `T1_kW` and `T4_kW` are one. For the name `value`, so do the labels `_measurement`, `sensor`, `field`, `metric`, `signal`, `channel`, `quantity`, `unit`, `entity_id` and `topic`.
+Quantities of unlike sizes get scales of their own, which the legend names.

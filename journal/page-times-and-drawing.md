@@ -76,3 +76,15 @@ The first version took each trace's point nearest in time and then the nearest o
 spike is rarely its trace's nearest in time. All points within 16 pixels now compete. In other panels the nearest pick
 may be hours from the time pointed at. Asking the cluster for the raw value at every move of the mouse would show a point
 that is not on the line, so the legend shows the pick with its time.
+
+## How it works in 0.7.0
+
+### Where a line breaks
+
+A line breaks at an outage, which the cluster finds in the raw points. An outage too narrow to see is marked by a wedge on the time axis. By default an outage is a silence that is
+longer than a step of the chart, which is about a pixel, and [too long for the series' own pace](../docs/reference/http-api.md#gaps).
+
+- A sensor that mostly keeps one period is also out after five periods, whatever shorter dropouts lie near. It gets a few more if it often misses a reading.
+- Three like intervals in a row are a slow pace and no outage. Nor is a shorter one next to them, as beside a burst.
+- The picks of a sensor with no fixed period show little of its pace, so a silence of under three steps may be joined until you zoom in.
+- If the range has too few points to show the pace, the page looks around it. It also looks past an edge at which a line would break. If that request fails, the panel says so, and breaks the line wherever it cannot tell.

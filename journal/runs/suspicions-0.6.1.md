@@ -49,7 +49,7 @@ These faults were suspected in release 0.6.0, by a review of its code and in [it
 | A rename checks no retention while a rule is unconfirmed | Read, changed | [rename_misses_shorter_retention](../bugs/rename_misses_shorter_retention.md). Only the rules' readings have a test |
 | **The page** | | |
 | A node of 0.6.0 refuses its `holds` | Showed, fixed | [page_formula_fails_in_upgrade](../bugs/page_formula_fails_in_upgrade.md) |
-| Like series whose names differ by letters get two axes | Showed, as documented | `assignScales` gives two to `North_kW` and a hundredth of it in `South_kW`. [Only the name tells the quantity](../../docs/reference/page.md#scales) |
+| Like series whose names differ by letters get two axes | Showed, as documented | `assignScales` gives two to `North_kW` and a hundredth of it in `South_kW`. [Only the name tells the quantity](../../docs/reference/page.md#what-a-chart-shows) |
 | **Import and CSV** | | |
 | A word without a digit in a column of numbers is passed over | Showed, fixed | [mapping_drops_text_silently](../bugs/mapping_drops_text_silently.md) |
 | InfluxQL's CSV and reports have encoders of their own | Showed, fixed | [csv_text_becomes_formula](../bugs/csv_text_becomes_formula.md) |
