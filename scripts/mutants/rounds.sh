@@ -15,3 +15,4 @@ mutant tick-longest-for-queries replication/control/tick.go 'most := QueriedTick
 mutant backfill-takes-cores gateway/write/line.go 'case yields:' 'case yields && false:' ./internal/sim/overload -run OnlyABackfillGivesWay
 mutant late-seals-all storage/home/seal.go 'if r.sealer.forLate {' 'if false {' ./internal/sim/overload -run SealOnlyTheirDevices
 mutant tick-below-a-trip replication/control/tick.go 'tick < LongestTick/4 &&' 'false &&' ./internal/sim/overload -run NoShorterThanSlowSyncs
+mutant replay-tiers storage/upkeep/merges.go ' && uint64(last-firstEnd) >= half/2' '' ./internal/storage/upkeep -run SealsOfAReplay

@@ -98,10 +98,12 @@ func (p policy) jobFor(layers []*layer, b block, blocks []block) *task {
 
 // deservesTiers reports whether a merge's files will last long enough to pay for tiers, which take several times as
 // long as the rest. A backfill's are soon merged again, and so are those of the present until they span half a long period.
+// The seals of a replay each span it, as they have live points too, but they all end together.
 func (p policy) deservesTiers(files []*file) bool {
-	first, last := files[0].First, files[0].Last
+	first, firstEnd, last := files[0].First, files[0].Last, files[0].Last
 	for _, f := range files {
-		first, last = min(first, f.First), max(last, f.Last)
+		first, firstEnd, last = min(first, f.First), min(firstEnd, f.Last), max(last, f.Last)
 	}
-	return p.quiet || p.written && p.present && uint64(last-first) >= uint64(p.clock.lengths[0]/2)
+	half := uint64(p.clock.lengths[0] / 2)
+	return p.quiet || p.written && p.present && uint64(last-first) >= half && uint64(last-firstEnd) >= half/2
 }

@@ -335,3 +335,14 @@ func TestAQuietWindowMergesTheHalvesOfOneSeriesBesideLargerOnes(t *testing.T) {
 		t.Errorf("a series has %d runs, after %d points were rewritten", runs, w.merged)
 	}
 }
+
+func TestTheSealsOfAReplayBesideLivePointsGetNoTiers(t *testing.T) {
+	w := newWeek(t, rand.New(rand.NewPCG(1, 0)), 3, 1<<20)
+	for k := range int64(100) {
+		w.seal(k*600*second, weekLength/2+k*second)
+		w.rest()
+	}
+	if w.merged == 0 || w.tiered > 0 {
+		t.Errorf("of %d points that were merged, %d got tiers", w.merged, w.tiered)
+	}
+}
