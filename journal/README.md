@@ -58,6 +58,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [upkeep](upkeep.md) | Seals, merges and tiers that hold up no write, over a week and not just an hour |
 | [merges-in-pieces](merges-in-pieces.md) | One scheduler of upkeep, and long merges that commit in pieces |
 | [merges-by-the-clock](merges-by-the-clock.md) | Periods in place of a bound on runs, and files that end at round series |
+| [building-slices](building-slices.md) | What a live week's CPU goes into, and hulls by peeling |
 | [merges-on-each-holder](merges-on-each-holder.md) | Holders merge their own copies and compare checksums, but tiers are sent |
 | [giving-way-to-bursts](giving-way-to-bursts.md) | Seals, merges and repairs pause while queries queue |
 | [slice-encoding](slice-encoding.md) | Packed leaves with checksums, decoded by vector loops |
@@ -107,6 +108,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [cost-of-writes](cost-of-writes.md) | What is left of a write's cost and wait |
 | [million-series](million-series.md) | A million live series in 4 GiB |
 | [rows-of-devices](rows-of-devices.md) | Heads of device rows |
+| [late-devices](late-devices.md) | A replay seals only its devices, and gives way to dashboards |
 | [coded-rows](coded-rows.md) | A row has only what it differs by from a reference, unless charts would pay |
 | [expected-keys](expected-keys.md) | Each key remembers the next, and a part lists its fields once |
 | [posts-in-doubt](posts-in-doubt.md) | A post is dropped only for a delete that is known to follow it and to name it |

@@ -68,6 +68,11 @@ These are with that rule, over the build before, side by side on the busy host.
 | `mixed`, remote write | 1.01, 0.98, 0.99 | Three, ranked |
 | A backfill of 25 `scada` turbines | 1.09, for 0.88 of the bytes | One |
 
+## New series
+
+A part that brought one new series had no rows at all. While the rare fields of `mixed` were still appearing, adding its points one by one was 7% of the nodes' CPU, against 1.6% for rows later on.
+Now only that device's columns keep their names, from the new one on. The gain by itself was not timed.
+
 ## Wrong guesses
 
 - That fewer bytes would make reading quicker by themselves. Reading is bound by cache misses in turn, and a reference adds two.

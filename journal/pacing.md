@@ -64,6 +64,16 @@ With that, on a quiet host, three nodes of two cores beside 3,000 posts a second
 The dashboards' median was 4.7 to 5.7 ms in all. They have 200 series of two minutes, and longer ones were not tried. At the longest tick a post's p99 is still over 100 ms.
 The same build had a p50 of 15.4, 11.2 and 14.2 ms at 10,000 even posts a second, and a p99 of 24 to 41. Near saturation nothing was measured: with 25,000 senders `waysin` itself failed, with either build.
 
+## On eight machines
+
+Nodes of four cores, 2 ms apart, took 10,000 posts a second. Without dashboards their posts used 9.2 cores, against 1.8 on the longest tick, and still waited 35 ms at the median. So a round costs about 65 ms of CPU there.
+A node now needs a tick that is at least as long as its covers take, up to 24 ms. That has been seen only in the simulation.
+
+Beside dashboards the posts waited 110 ms, and 210 at p99, where the target is 100. No tick of 96 ms can meet that, so I built one of at most 48 beside queries: `experiments/lost/tick-of-48-beside-queries.patch`.
+By the figure above it costs 0.7 of the 24 cores that a burst can get. Yet the p99 there was 150 ms even on a short tick without dashboards, so the target would still be missed. It was not run on those machines, and dashboards come first.
+
+The entries of seals and merges each had a round to themselves. While writes come within 12 ms of each other, they now wait that long for one. In the worst seed of the simulation's backfill that took a post from 0.50 syncs to 0.33.
+
 ## The timers
 
 At a tick of 6 ms, half of a post's wait was three sleeps, each of which Go makes at least a millisecond long. These are single runs of 4,000 posts a second on a busy host.

@@ -83,7 +83,6 @@ The history check has boards of 10 fields and sheets of 18 beside those of two, 
 
 ## Leads
 
-- A part that brings one new series gets no rows for any device. A stretch of named columns would end that.
 - Each series' record is an object with three pointers to it and three from it. Lists of IDs would lessen marking.
 - A follower's entry is copied from the frame, by the decoder, and into its row. Copies of the state were about 13% of all bytes allocated with a million series.
 - Text: a block of values describes itself, so a row can hold one once `packed.ValuesSize` knows it. Simpler is to keep text out of rows, as `shortener.add` does with columns that repeat a time. `typeBits` is only for integers.

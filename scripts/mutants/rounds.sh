@@ -10,8 +10,7 @@ mutant log-salted-alone replication/raftlog/reuse.go ' && !l.votesAloneAfter(upd
 mutant bundle-awaits-seal storage/home/bundle.go 'r.loggedSeals.Load() > 0' 'r.loggedSeals.Load() < 0' ./internal/sim/overload -run SealHoldsUpNoOther
 mutant checkpoint-with-heads replication/consensus/checkpoint.go 'g.sinceBytes-bufferedWeight*g.buffered' 'g.sinceBytes-2*g.buffered' ./internal/replication/consensus -run CheckpointsFollowSeals
 mutant checkpoint-before-heir replication/consensus/checkpoint.go 'r.leader != 0 && r.earns' 'r.earns' ./internal/sim/promises -run SlowHeirIsNotDeposed
-mutant tick-crowds-queries replication/control/tick.go 'weight*share)' 'share)' ./internal/sim/overload -run KeepsMoreOfItsCoresIdle
-mutant tick-longest-for-queries replication/control/tick.go 'most := QueriedTick' 'most := LongestTick' ./internal/sim/overload -run KeepsMoreOfItsCoresIdle
+mutant tick-crowds-queries replication/control/tick.go 'share *= queriedWeight' 'share *= 1' ./internal/sim/overload -run KeepsMoreOfItsCoresIdle
 mutant backfill-takes-cores gateway/write/line.go 'case yields:' 'case yields && false:' ./internal/sim/overload -run OnlyABackfillGivesWay
 mutant late-seals-all storage/home/seal.go 'if r.sealer.forLate {' 'if false {' ./internal/sim/overload -run SealOnlyTheirDevices
 mutant tick-below-a-trip replication/control/tick.go 'tick < LongestTick/4 &&' 'false &&' ./internal/sim/overload -run NoShorterThanSlowSyncs

@@ -36,7 +36,7 @@ type Config struct {
 	Self cluster.Node
 	// DeadAfter is the silence after which a node's copies are rebuilt elsewhere. Zero is DefaultDeadAfter, and for slices AwaitFor more.
 	DeadAfter time.Duration
-	// Cores is how many the node has. With zero it needs the longest tick.
+	// Cores is how many the node has. With zero it needs the longest tick, as it does while QueriesWait.
 	// The functions are those of gate.Cores, and may be nil.
 	Cores                   int
 	QueriesWait, QueriesRun func() bool

@@ -13,9 +13,6 @@ import (
 const (
 	// ShortestTick doubles up to LongestTick. So nodes that disagree for a moment still share the ticks of the longer one.
 	ShortestTick, LongestTick = LongestTick / 16, 96 * time.Millisecond
-	// QueriedTick is the longest that a small cluster needs beside queries. Twice as long would give them a hundredth of its cores,
-	// and have one post in five wait over 100 ms.
-	QueriedTick = LongestTick / 2
 	// busyShare is how much of a node's cores may be in use before its tick doubles.
 	busyShare = 0.6
 	// While a node serves queries, which even half-busy cores slow down, its use counts so many times.
@@ -84,41 +81,29 @@ func (c *Client) Tick() time.Duration { return tickOf(c.pacing.nanos.Load()) }
 // IsTickShort reports whether the cluster has cores to spare for short waits. It then does not pause to share a sync.
 func (c *Client) IsTickShort() bool { return c.Tick() <= LongestTick/4 && !c.Topology().IsLarge() }
 
-// neededTick is the longest on a node that cannot tell how busy it is.
+// neededTick is the longest on a node that cannot tell how busy it is, or whose queries wait for cores.
 func (c *Client) neededTick() time.Duration {
-	if c.cfg.Cores == 0 {
+	if c.cfg.Cores == 0 || c.cfg.QueriesWait != nil && c.cfg.QueriesWait() {
 		return LongestTick
 	}
-	most := QueriedTick
-	if c.Topology().IsLarge() {
-		most = LongestTick
-	}
-	switch {
-	case c.cfg.QueriesWait != nil && c.cfg.QueriesWait():
-		return most
-	case c.cfg.QueriesRun != nil && c.cfg.QueriesRun():
-		return c.tickForUse(queriedWeight, most)
-	}
-	return c.tickForUse(1, LongestTick)
-}
-
-// tickForUse returns the tick that the node needs, up to some length, if the use of its cores counts so many times.
-func (c *Client) tickForUse(weight float64, most time.Duration) time.Duration {
+	queried := c.cfg.QueriesRun != nil && c.cfg.QueriesRun()
 	p, now, tick := &c.pacing, c.cfg.Runtime.Now(), c.Tick()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	watched := now-p.since >= useSpan
 	if !watched && max(tick, p.needed) == p.at {
-		return min(p.needed, most)
+		return p.needed
 	}
 	used := sched.CPUTime(c.cfg.Runtime)
 	if used == 0 || p.needed == 0 {
 		p.needed = LongestTick
 	} else if watched {
 		share := float64(used-p.used) / float64(now-p.since) / float64(c.cfg.Cores)
-		p.needed = max(tickFor(p.needed, p.at, weight*share), p.shortestUseful())
+		if queried {
+			share *= queriedWeight
+		}
+		p.needed = max(tickFor(p.needed, p.at, share), p.shortestUseful())
 	}
-	p.needed = min(p.needed, most)
 	p.at, p.since, p.used = max(tick, p.needed), now, used // the leader may be slow to say that it has granted the need
 	return p.needed
 }
@@ -137,7 +122,7 @@ func (c *Client) needForHeartbeat() int64 {
 	needed := c.neededTick()
 	c.pacing.mu.Lock()
 	defer c.pacing.mu.Unlock()
-	if c.cfg.Runtime.Now()-c.pacing.askedAt < LongestTick && needed < QueriedTick {
+	if c.cfg.Runtime.Now()-c.pacing.askedAt < LongestTick && needed != LongestTick {
 		return int64(ShortestTick)
 	}
 	return int64(needed)

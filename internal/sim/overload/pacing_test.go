@@ -72,7 +72,7 @@ func TestPostsWaitForLongTicksOnlyWhileSomeNodeIsBusy(t *testing.T) {
 }
 
 // The queries take so little time in all that the use of the cores would not show them.
-func TestTheTickIsLongAsSoonAsAQueryWaitsForACore(t *testing.T) {
+func TestTheTickIsLongestAsSoonAsAQueryWaitsForACore(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateOn(seed, 3, 6, func(r *rig) {
@@ -89,7 +89,7 @@ func TestTheTickIsLongAsSoonAsAQueryWaitsForACore(t *testing.T) {
 				})
 			}
 			r.Sleep(60 * time.Millisecond)
-			r.Must(r.wantTick(control.QueriedTick))
+			r.Must(r.wantTick(control.LongestTick))
 		})
 	})
 }
@@ -116,7 +116,7 @@ func TestANodeThatServesQueriesKeepsMoreOfItsCoresIdle(t *testing.T) {
 			r.Must(r.wantTick(control.ShortestTick))
 			queried = true
 			r.offer(3*time.Second, r.livePosts(200))
-			r.Must(r.wantTick(control.QueriedTick))
+			r.Must(r.wantTick(control.LongestTick))
 		})
 	})
 }
