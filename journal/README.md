@@ -29,6 +29,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [building-tiers](building-tiers.md) | Building tiers in half the time |
 | [links-and-arcs](links-and-arcs.md) | Steps, clamps and smooth curves in the sieve, and why not a tube |
 | [classic-costs](classic-costs.md) | What a dashboard off the grid still costs, and what serves smooth signals |
+| [cost-of-a-bucket](cost-of-a-bucket.md) | Proofs inside the chain of guesses, reads that share a wait, polynomials and ramps, and what is left |
 | [grid-levels](grid-levels.md) | Store each step's picks in advance, in side files at the home replicas |
 | [warm-charts](warm-charts.md) | The processor's time for a chart whose bytes are in memory |
 | [warm-decoding](warm-decoding.md) | Compare and sum 32-bit fields, and what still costs more than in 0.2.0 |

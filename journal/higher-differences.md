@@ -1,6 +1,6 @@
 # Differences of higher order for calculated values
 
-**Stands.** A calculated signal takes a fifth of the bytes, and its warm charts cost up to 1.6 times the CPU.
+**Replaced** by [polynomials](cost-of-a-bucket.md). `9acc2fc6` is the last commit that has it. A calculated signal took a fifth of the bytes, and its warm charts up to 1.6 times the CPU.
 
 ## The problem
 
