@@ -46,11 +46,11 @@ func (r *Reader) Ramp(first, end int) (ramp Ramp, err error) {
 	var c cursor
 	for r.openLeaves(&leaves, first, end, false); ramp.End < end*LeafLen; ramp.End += LeafLen {
 		u := r.next(&leaves, &c)
-		if c.end == 0 {
-			return ramp, r.err // damage is found when the leaf is decoded whole
-		}
 		times := (*columnHead)(c.b)
 		at := times.size()
+		if at >= c.end {
+			return ramp, r.err // damage is found when the leaf is decoded whole
+		}
 		m, values := mode(c.b[at]), (*columnHead)(c.b[at+1:])
 		if times[0] != 0 || m&^modeDigits != modeDecimal || values[0] != 0 {
 			break
