@@ -81,7 +81,7 @@ At 90 days the sampler's dearest signals now take these multiples of a noisy one
 
 | Option | Why |
 |---|---|
-| [Marks and proofs in tight Go](../experiments/lost/marks-in-tight-go.patch) | 0.85 to 1.00. The compiled loops had twice the instructions that we had counted |
+| Marks and proofs in tight Go: `experiments/lost/marks-in-tight-go.patch` | 0.85 to 1.00. The compiled loops had twice the instructions that we had counted |
 | Blocks twice as long | 0.87 to 1.56 in the sampler, and 2.6 times the reads for vague means |
 | Keeping any sieve that spares the pyramid | Only irregular steps gained, 0.41 and 0.71. Their files grew by a fifth and their reads doubled, and real nodes gained nothing at 90 days |
 | Not copying a page's details | 0.98 to 1.01 |
