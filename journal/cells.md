@@ -174,10 +174,10 @@ Farms differ in size and popularity, so the control leader weighs all devices ev
 
 | Measure | A cell is overloaded above | A group is overloaded above |
 |---|---|---|
+| Memory for series | 1.5 times the mean, and 30% of its indexes | 1.5 times the mean, and 40% of its index |
 | Series read in about the last ten minutes. A read on the grid counts an eighth | Twice the mean, and what keeps a quarter of its nodes busy | 4 times the mean, and what keeps a quarter of its replicas busy |
 | Bytes | 1.12 times the mean | 4 times the mean, or as little as twice with under 16 groups or under two for each node |
 
 Bytes count only once they have been steady for 30 s and nearly all slices have their tiers. So nothing moves for their sake during a backfill, or while the last move's slices are being merged.
 
 A farm moves whole if it is less than half a cell by all three measures. A larger farm may take two cells for each that it would fill, and is gathered again if it has come to lie in more.
-A new farm falls into one group at first. If that group's index fills before the farm has been divided, its new series get 503. They get 400 `no_room` only once nothing has moved for 30 s.

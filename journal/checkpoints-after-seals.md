@@ -37,4 +37,4 @@ Release 0.6.1 wrote 4.5 bytes a point for 7,000 devices of `mixed`. That load wa
 ### When a replica takes a checkpoint
 
 A replica takes a checkpoint once it has applied twice the bytes that the checkpoint would have. Its heads count eight times, since the log has their points already, so under load a checkpoint follows a seal.
-So does a group's only voter before it deletes slices that have been replaced, unless its disk has no space for one.
+A group's only voter also takes one before it deletes slices that have been replaced, unless its disk has no space for one.

@@ -139,5 +139,5 @@ The last two, like differences, need [cluster version](../docs/internals/version
 
 #### Starting
 
-From 65 nodes on, such a poll is spread out, and comes at most every 5 ms times the number of nodes and groups. Each node also spreads the comparison of its files with the groups' lists over 40 ms for each further node.
+From 65 nodes on, the control leader's poll of the groups for nodes that start is spread out, and comes at most every 5 ms times the number of nodes and groups. Each node also spreads the comparison of its files with the groups' lists over 40 ms for each further node.
 So on 1,000 nodes `/ready` may take a minute, though the node serves meanwhile.

@@ -47,8 +47,6 @@ Quick pulses end with one that says so. An idle node that misses two without tha
 
 A listener that is itself short of CPU allows more time. A bulk load can also stop a healthy node for a moment, so while a group is getting parts of 131,072 points or more, its followers allow 300 ms more.
 
-Four kinds of failure let pulses through, and each needs more evidence.
-
 #### One-way links and stalled disks
 
 Each pulse says whether its sender can hear the other node, and how long its fsyncs take. So a leader that is cut off in one direction, or whose disk has stalled, gives up the lead.
@@ -80,6 +78,6 @@ A replica that applies nothing can still vote and store entries, so the hand-ove
 
 ### Giving a node up
 
-So while any node is in trouble, the leader exchanges an echo with some node each second, and counts the trouble only while those echoes come back. A gap of 5 s starts the count again.
+Its own link may be at fault. So while any node is in trouble, the control leader exchanges an echo with some node each second, and counts the trouble only while those echoes come back. A gap of 5 s starts the count again.
 
 The leader needs no such proof for a node whose disk is stuck or whose pulses have stopped, or when it exchanges pulses with nobody. While a node's disk is stuck the leader commits empty commands, and one that fails starts that count again.

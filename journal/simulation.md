@@ -56,7 +56,7 @@ holds a fix in place is a script, and a mutant that shows the script failing.
 
 `TestRecoveryUnderFaults` runs 3 to 6 nodes, some with small voters, and in half of its runs while groups split. Half of its faults keep one machine away, so that groups begin [reigns](../docs/internals/replication.md#reigns). It ends with a power cut, after which all groups must lead within 5 s without one machine.
 
-Other tests in `sim/promises` add tiers, the grid and folds, deletes, replacements, backups, restores, refused requests, refreshes and upgrades, or require every request to succeed within 1 s during one outage. These go further:
+Other tests in `sim/promises` add tiers, the grid and folds, deletes, replacements, backups, restores, refused requests, refreshes and upgrades, or require every request to succeed within 1 s during one outage. These go further, beside `TestSplitsUnderFaults` and `TestTransfersUnderFaults`:
 
 | Test | Does |
 |---|---|

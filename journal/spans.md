@@ -80,7 +80,7 @@ While a span waits to leave all its holders, its new slices join it there, so th
 
 ### The jobs, and what spans meet
 
-So with weekly windows a series reaches 64 weeks up to one point in 10 s, 16 weeks up to one in 2.3 s, and 4 weeks up to 1.7 Hz.
+With weekly windows a series reaches 64 weeks up to one point in 10 s, 16 weeks up to one in 2.3 s, and 4 weeks up to 1.7 Hz.
 
 #### The jobs
 
