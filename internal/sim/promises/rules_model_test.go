@@ -25,6 +25,8 @@ rules:
   - name: hot
     alert: {devices: '{_measurement="plant"}', when: "a - b > 0 AND mode = 'RUN'", for: 4s, holds: {b: 1m}}
     notify: http://alertmanager
+  - name: spike
+    alert: {devices: '{_measurement="plant"}', when: "a - b > 4 AND mode != 'CURTAILED'", holds: {b: 1m}}
   - name: ten
     store: {series: ['{_measurement="plant"}'], every: 10s, functions: [count, sum, max], into: plant_10s}
   - name: minute
@@ -179,8 +181,8 @@ func heldAt(points map[int64]float64, at int64) (v float64, age int64) {
 	return v, age
 }
 
-// wantedEpisodes is the model of hot, long after the last point. No value holds then, so none is open.
-func (all timelines) wantedEpisodes(turbines int) timelines {
+// wantedEpisodes is the model of an alert, long after the last point. No value of b holds then, so none is open.
+func (all timelines) wantedEpisodes(name string, turbines int, least int64, when func(difference, mode float64) bool) timelines {
 	want := timelines{}
 	for turbine := range turbines {
 		device := plant("plant", turbine)
@@ -191,19 +193,19 @@ func (all timelines) wantedEpisodes(turbines int) timelines {
 			times = append(times, t, t+holdOfB)
 		}
 		slices.Sort(times)
-		output := series.Series{Name: "hot", Device: series.NewDevice(map[string]string{
+		output := series.Series{Name: name, Device: series.NewDevice(map[string]string{
 			series.MeasurementLabel: rule.EpisodeMeasurement, rule.SourceLabel: "plant", "turbine": fmt.Sprint("P", turbine),
 		})}
 		var since int64
 		for _, t := range times {
 			x, ageOfA := heldAt(a, t)
 			y, ageOfB := heldAt(b, t)
-			word, _ := heldAt(mode, t)
-			switch holds := ageOfA < math.MaxInt64 && ageOfB < holdOfB && x-y > 0 && word == spell.Code("RUN"); {
+			word, ageOfMode := heldAt(mode, t)
+			switch holds := max(ageOfA, ageOfMode) < math.MaxInt64 && ageOfB < holdOfB && when(x-y, word); {
 			case holds && since == 0:
 				since = t
 			case !holds && since != 0:
-				if t-since >= hotFor {
+				if t-since >= least {
 					want.set(output, since, 1)
 					want.set(output, t, 0)
 				}
@@ -221,7 +223,8 @@ func (r *rig) agreeWithModels(turbines int) error {
 		return err
 	}
 	ten, minute := all.wantedStatistics()
-	episodes := all.wantedEpisodes(turbines)
+	episodes := all.wantedEpisodes("hot", turbines, hotFor, func(d, mode float64) bool { return d > 0 && mode == spell.Code("RUN") })
+	maps.Copy(episodes, all.wantedEpisodes("spike", turbines, 0, func(d, mode float64) bool { return d > 4 && mode != spell.Code("CURTAILED") }))
 	r.Counts["statistics checked"], r.Counts["alerts checked"] = len(ten), len(episodes)
 	return errors.Join(all.of("plant_10s").differFrom(ten), all.of("plant_1m").differFrom(minute), all.of(rule.EpisodeMeasurement).differFrom(episodes))
 }

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -74,7 +75,7 @@ func (r *rig) plantPoints(turbine int, last int64, lines int) *batch.Builder {
 			b.AddColumn(device, "b", t, []float64{float64(rng.IntN(2))}, 0)
 		}
 		if rng.IntN(6) == 0 {
-			b.AddText(series.Series{Name: "mode", Device: device}, t, []string{[]string{"RUN", "RUN", "RUN", "STOP"}[rng.IntN(4)]}, 0)
+			b.AddText(series.Series{Name: "mode", Device: device}, t, []string{[]string{"RUN", "RUN", "RUN", "RUN", "CURTAILED", "IN SERVICE"}[rng.IntN(6)]}, 0)
 		}
 	}
 	return b
@@ -181,6 +182,28 @@ func (r *rig) hasPoints(selector string, want map[int64]float64) func() error {
 		}
 		return err
 	}
+}
+
+// The screen carries each input's last value from round to round, and must notice when that changes.
+func TestALatePointOfARareInputOpensAnAlert(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.put("b", 0, r.wall()-int64(time.Hour), 0, 9)
+		r.every(time.Second, func() { r.put("a", 0, r.wall(), 0, 5) })
+		r.applyRules(`rules: [{name: hot, alert: {devices: '{_measurement="plant"}', when: a > b}}]`)
+		for _, age := range []time.Duration{30 * time.Minute, 10 * time.Second} {
+			r.Sleep(30 * time.Second)
+			r.put("b", 0, r.wall()-int64(age), 0, 1)
+			r.Await(10*time.Second, func() error {
+				if open, err := r.openAlerts(r.Any()); err != nil || len(open) == 0 {
+					return cmp.Or(err, errors.New("no alert is open"))
+				}
+				return nil
+			})
+			r.put("b", 0, r.wall()-int64(age/2), 0, 9)
+			r.Await(10*time.Second, r.hasAlerts(map[string]int64{}))
+		}
+		r.stopClients()
+	})
 }
 
 func TestAnOutageClosesNoAlertAndMakesNothingSilent(t *testing.T) {
