@@ -64,7 +64,7 @@ func (r *round) liveAlerts(ctx context.Context) error {
 		a.older[m.Device] = true
 	}
 	slices.SortStableFunc(marks, func(a, b rule.Mark) int { return cmp.Compare(b.Span.From, a.Span.From) })
-	if err = r.inBatches(ctx, r.alerting, marks, a.evaluate); err != nil {
+	if err = r.inBatches(ctx, r.alerting, marks, tick/2, a.evaluate); err != nil {
 		r.task.screen = nil // it may have stored episodes that it has not noted
 	}
 	return err

@@ -234,12 +234,12 @@ func (s *Service) findForeign(ctx context.Context, store *rule.Store, written []
 // eachPage lists the series of a scope.
 func (s *Service) eachPage(ctx context.Context, scope chart.Scope, take func([]series.Series) (more bool, _ error)) error {
 	for scope.Timeout = chart.MaxTimeout; ; {
-		_, page, err := s.Query.Series(ctx, &scope, batchSeries)
+		_, page, err := s.Query.Series(ctx, &scope, namesAtOnce)
 		if err != nil || len(page) == 0 {
 			return err
 		}
 		scope.After = &chart.Place{Series: page[len(page)-1]}
-		if more, err := take(page); !more || err != nil || len(page) < batchSeries {
+		if more, err := take(page); !more || err != nil || len(page) < namesAtOnce {
 			return err
 		}
 	}

@@ -18,8 +18,9 @@ type evaluator struct {
 	outages []rule.Span
 }
 
+// scope names one client for each kind of rule, so that many rules take no larger share of the cores.
 func (e *evaluator) scope(span rule.Span) chart.Scope {
-	return chart.Scope{Start: span.From, End: span.To, Timeout: chart.MaxTimeout, Client: "rule " + e.Name}
+	return chart.Scope{Start: span.From, End: span.To, Timeout: chart.MaxTimeout, Client: e.Kind() + " rules"}
 }
 
 // halving asks about some items, and about each half of them if that is over the budget of a request.

@@ -26,7 +26,9 @@ const (
 	liveSpan = 5 * time.Minute
 	// mostGrace is how long statistics wait for a window's last points. Later ones cost a replacement.
 	mostGrace = 15 * time.Second
-	callLimit = 5 * time.Second
+	// mostSpread is how long a large group then takes for them. All at once, they would keep charts waiting.
+	mostSpread = 30 * time.Second
+	callLimit  = 5 * time.Second
 
 	// A leader writes results only for so long after its group has taken an entry of its own. Until doubtTime after a
 	// change of leader, or after a write that failed, such a write may still land. So no mark is cleared before then.

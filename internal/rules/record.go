@@ -29,7 +29,7 @@ type result struct {
 // record makes the stored points equal to some results, but leaves those that rest on expired points. It only writes what differs.
 func (r *round) record(ctx context.Context, results []result) error {
 	return halving(results, func(results []result) error {
-		for some := range slices.Chunk(results, batchSeries) {
+		for some := range slices.Chunk(results, namesAtOnce) {
 			if err := r.recordSome(ctx, some); err != nil {
 				return err
 			}

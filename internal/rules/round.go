@@ -13,10 +13,11 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// The size of a step of a round.
+// The size of a step of a round. A chart may have to wait for one.
 const (
-	batchSeries  = 4096
-	batchPoints  = 8 << 20
+	batchSeries  = 512
+	batchPoints  = 2 << 20
+	namesAtOnce  = 4096      // in a listing, or a replacement
 	batchWindows = 128 << 10 // of all its series together
 	// roundTime is how long a round goes on with older times, before it reports.
 	roundTime = time.Second
@@ -106,11 +107,17 @@ func (r *round) jobOf(device series.Device, span rule.Span) job {
 	return job{span, device, r.group.State.WatchedNames(r.Name, device)}
 }
 
-// inBatches does jobs a few at a time, each batch in a turn.
-func (r *round) inBatches(ctx context.Context, turns sched.Semaphore, marks []rule.Mark, do func(context.Context, []job) error) error {
-	for len(marks) > 0 {
+// inBatches does jobs a few at a time, each batch in a turn. If they are many, it spreads them evenly over so long.
+func (r *round) inBatches(ctx context.Context, turns sched.Semaphore, marks []rule.Mark, spread time.Duration, do func(context.Context, []job) error) error {
+	for end := r.Runtime.Now() + spread; len(marks) > 0; {
 		var batch []job
 		batch, marks = r.nextBatch(marks, func(rule.Span, rule.Span) bool { return true })
+		if rest := (end - r.Runtime.Now()) * time.Duration(len(batch)) / time.Duration(len(batch)+len(marks)); rest > 0 && len(marks) > 0 {
+			// Groups that begin together drift apart.
+			if err := sched.Sleep(ctx, r.Runtime, time.Duration(r.Runtime.Rand()%uint64(2*min(rest, tick)))); err != nil {
+				return err
+			}
+		}
 		if err := turns.Acquire(ctx, r.Runtime); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/rule"
@@ -24,7 +25,7 @@ func (r *round) liveStatistics(ctx context.Context) error {
 	for i, device := range devices {
 		marks[i] = rule.Mark{Device: device, Span: due}
 	}
-	return r.inBatches(ctx, r.storing, marks, func(ctx context.Context, batch []job) error {
+	return r.inBatches(ctx, r.storing, marks, min(mostSpread, time.Duration(r.Store.Every/2)), func(ctx context.Context, batch []job) error {
 		results, err := r.statistics(ctx, batch)
 		if err != nil {
 			return err
