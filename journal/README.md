@@ -195,6 +195,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 
 | Entry | Decision |
 |---|---|
+| [rules](rules.md) | Alerts and statistics follow marks in the log, and a screen spares quiet devices their queries |
 | [answers-on-the-wire](answers-on-the-wire.md) | Fast JSON, Arrow, and when to compress |
 | [compact-answers](compact-answers.md) | Fixed-width fields in blocks, cheaper than the bytes that they save |
 | [short-charts](short-charts.md) | Raw calls on sockets, reused plans, and a walk that waits for no pick |

@@ -81,12 +81,19 @@ func (s *State) WatchedDevices(name string) (devices []series.Device, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	w, rd := s.watches.named(name), s.newReading(s.Applied, new(Selection))
-	for _, r := range s.index.series {
+	for rest := s.index.series; len(rest) > 0 && w != nil; rest = rest[1:] {
 		if !rd.pause() {
 			return nil, rd.err
 		}
-		if all := r.device.series; w != nil && len(all) > 0 && r == all[0] && s.isWatched(w, r.device) {
-			devices = append(devices, r.device.key)
+		d := rest[0].device
+		if len(d.series) == 0 || rest[0] != d.series[0] {
+			continue
+		}
+		if s.isWatched(w, d) {
+			devices = append(devices, d.key)
+		}
+		if last := len(d.series) - 1; last < len(rest) && rest[last] == d.series[last] { // they came together, as most do
+			rest = rest[last:]
 		}
 	}
 	return devices, nil

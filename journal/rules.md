@@ -1,0 +1,51 @@
+# Rules mark what changes, and run in the home groups
+
+**Stands.** [docs/internals/rules.md](../docs/internals/rules.md) has the design. This is why.
+
+## The problem
+
+Nothing ran by itself. Alerts must agree with `states`, and statistics with `aggregate`, also after a late point, a correction or a delete of any age. No failure may miss a window or an episode, and raw points must not expire before their statistics.
+
+## Keeping statistics right
+
+The figures are for one turbine's week of 60 series, 45 million points, on three nodes that share two cores. Queries were timed three times.
+
+| Option | For | Against |
+|---|---|---|
+| A fixed look-back | No new state | A replay that is older stays wrong for good |
+| Work them out at query time, until expiry stores them | Never stale. No new series while raw points last | A week of ten-minute mean and max took 104 to 175 ms, and 528 to 547 ms with `stddev`, which no summary has. All three, stored, took 64 to 82 ms. Charts, levels, exports, look-ups, SQL and backups would each need series that are half stored. Expiry would still need a writer |
+| **Mark changed ranges in the log** | The results are ordinary series, and no reader changes | They lag. Each is a series in the index |
+
+Only the last was built. The second was timed as the aggregate that it would have to run.
+With marks, statistics were right 0.8 s after the end of that week's replay, 0.8 to 5.1 s after a point a month old, and 4.9 s after a delete of four days.
+
+## Smaller choices
+
+| Question | Choice | What lost |
+|---|---|---|
+| Who evaluates | Each group's leader | One node for each rule: its marks would lie in other groups' logs, and one gateway would plan millions of series |
+| Where open alerts are | In the group's state | The last stored episode: retention or a delete would close an alert, and each round would look back over `for` |
+| A half expired window | It is final | Rounding cut-offs to windows is simpler, but keeps points for longer than the operator said |
+| How finality outlasts a restore | By the spared value, which backups and moves already carry | A history of retention rules, with a hook in each way that they change |
+| A revoked owner | The rule stops and says so | Running on is what a revocation should end |
+| What an outage is | Time in which the leader's own entry did not come through | Counting refused writes: one device with a wild clock would switch silence off for its group |
+
+## Speed
+
+`experiments/compare/rules` sends 2,500 devices of 60 fields at 1.25 Hz, a sixteenth of the target's fleet, to three nodes on two cores. Five alerts watch 62,500 series, about 3% of which are open. Three statistics are stored of all 150,000.
+
+RESULTS
+
+## What the simulation found
+
+- A late point could shorten a closed episode below `for`, and its stored start stayed.
+- We had guessed that a taker which evaluates a device's whole history needs nothing from the giver. It cannot see what was deleted, nor that Alertmanager has an alert open. In 40 seeds of transfers, 17 failed. Hence the hand-over.
+- Clocks that jumped ahead and came back left an episode's end in the future, and once sent Alertmanager an end seven years ahead.
+- In one seed of splits an alert stayed open in Alertmanager. A deposed leader's resend would do that, so notices now have the writes' lease, and a new leader repeats each end for 15 s.
+
+## Left
+
+- A backup has no marks, and a standby holds no expiry back. The [reference](../docs/reference/rules.md#limits) says what follows.
+- A device on which the condition holds is queried in every round, so a storm of alerts costs what all devices did before the screen.
+- Marks and open alerts are not counted in a group's memory. A device has at most 48 marks for each rule.
+- The history check on real processes has no rules.
