@@ -34,7 +34,24 @@ With marks, statistics were right 0.8 s after the end of that week's replay, 0.8
 
 `experiments/compare/rules` sends 2,500 devices of 60 fields at 1.25 Hz, a sixteenth of the target's fleet, to three nodes on two cores. Five alerts watch 62,500 series, about 3% of which are open. Three statistics are stored of all 150,000.
 
-RESULTS
+| Change, by itself | Before | After |
+|---|---|---|
+| Screen quiet devices in memory, and evaluate large groups every 4 s and not 2 | Alerts added 1.10 cores | 0.14, of which the interval is a factor of two |
+| Steps of 512 series and not 4,096, spread over 30 s | The worst half minute's p99 of dashboards was 1,213 ms | 1,378 ms |
+
+We had guessed that a `states` request for a few new points would be cheap. It took 35 µs for each input, mostly in plans and garbage.
+We then guessed that the end of a window caused that p99, and spread the work. Timing each 15 s showed that the spike is a rule's first pass, which reads history and makes 450,000 series. The spreading stays, but what it gains by itself is not measured.
+
+| Windows of 15 s, with ten dashboards a second | Cores | Their p99, ms |
+|---|---|---|
+| No rule | 0.42, 0.43 | 12, 14 |
+| The alerts' first | 1.03 | 110 |
+| Alerts | 0.53, 0.46 | 37, 9 |
+| The first of statistics of a minute | 1.14 | 545 |
+| Both, in the eight after that | 0.56 to 0.83 | 17 to 51 |
+
+With ten-minute windows, before the spreading, rules took the nodes from 0.46 to 0.78 cores and from 1,060 to 2,340 MiB, first pass included. The slowest of 190 alerts reached Alertmanager 4.1 s late, and statistics lagged by at most 25 s.
+With the spreading they lag by up to 45 s. Most of that memory should be the new series, in three replicas. The targets of a fifth more CPU and a tenth on the p99 are missed here, though these dashboards are far cheaper than the target's.
 
 ## What the simulation found
 
@@ -47,5 +64,6 @@ RESULTS
 
 - A backup has no marks, and a standby holds no expiry back. The [reference](../docs/reference/rules.md#limits) says what follows.
 - A device on which the condition holds is queried in every round, so a storm of alerts costs what all devices did before the screen.
+- A first pass takes all of its turns, a quarter of a node's cores or at least one, and does not give way to charts.
 - Marks and open alerts are not counted in a group's memory. A device has at most 48 marks for each rule.
 - The history check on real processes has no rules.
