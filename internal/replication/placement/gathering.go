@@ -103,7 +103,7 @@ func RoomToGather(byGroup [][]Chunk) bool {
 		load := sum(chunks)[Index]
 		fullest, mean = max(fullest, load), mean+load/float64(len(byGroup))
 	}
-	return fullest+mean < 0.9
+	return fullest+mean < fullIndex
 }
 
 // BeginGathering makes a map the goal of an unpublished topology, in which no group is splitting, no round is under way

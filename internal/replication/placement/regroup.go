@@ -60,24 +60,80 @@ const (
 	cellsPerShare, gatherPerShare = 2, 2.5
 	// cutPrice is what is left of a transfer's worth for each value that it divides.
 	cutPrice = 0.6
+	// Series are idle in a measure if they have under idleShare of their bin's mean. To move them relieves nothing, and
+	// their writes are stored twice until the round ends. So a transfer's worth falls by the share of the giver's series that it takes of those.
+	idleShare = 0.25
 	// Weights are rough: a group knows only the sum of its bytes, files change their size as they move, and reads waver.
 	// A transfer must therefore leave its taker lighter than its giver was even if the devices prove doubt times as heavy,
 	// and must leave it within headroom of its limits in the more urgent measures.
 	doubt, headroom = 1.5, 0.8
 	// maxRegions bounds the topology. A transfer adds two at most.
 	maxRegions = 16 << 10
+	// fullIndex is the most that a group's index may come to during a round.
+	fullIndex = 0.9
+	// maxSteps bounds the time of planning. One value takes ten to spread over a thousand groups.
+	maxSteps = 24
 )
 
 // Regroup plans a round that relieves overloaded cells and groups, and gathers values that lie in more cells than they
 // need. byGroup has each group's chunks. Nothing moves for its bytes unless those are steady, and over leastBytes for each group.
 //
-// Rounds come to an end, as each transfer lowers one of these and raises none before it: the cells' overloads in Index,
+// It balances step by step on paper until nothing is left to move, and the round takes each device straight to where that has left it.
+// Steps come to an end, as each lowers one of these and raises none before it: the cells' overloads in Index,
 // the worst first; those in Reads; the cells that values take beyond their due; the overloads in Bytes; and then the groups' overloads.
 func Regroup(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64, steady bool) Plan {
-	r := newRegrouper(t, byGroup, leastBytes)
-	if len(r.plan.Placement.Map.Regions) > maxRegions {
-		return r.plan
+	plan := Plan{Placement: *t.Cells.Placement}
+	homes, onPaper := &plan.Placement.Map, byGroup
+	for step := 0; step < maxSteps && len(homes.Regions) <= maxRegions; step++ {
+		r := newRegrouper(t, *homes, onPaper, leastBytes)
+		if r.step(steady); r.homes.Equal(homes) || step > 0 && !roomToExchange(byGroup, &r.homes) {
+			break
+		}
+		*homes, onPaper = r.homes, rehome(onPaper, &r.homes)
 	}
+	plan.Transfers = transfersBetween(&t.Cells.Placement.Map, homes)
+	return plan
+}
+
+// roomToExchange reports whether each group that both gives and takes under a map has the index for its old series and its new ones at once.
+func roomToExchange(byGroup [][]Chunk, homes *cluster.Map) bool {
+	gives, takes := make([]bool, len(byGroup)), make([]float64, len(byGroup))
+	for _, c := range slices.Concat(byGroup...) {
+		if home := homes.At(c.First); home != c.Group {
+			gives[c.Group], takes[home] = true, takes[home]+c.Load[Index]
+		}
+	}
+	for g, chunks := range byGroup {
+		if gives[g] && takes[g] > 0 && sum(chunks)[Index]+takes[g] >= fullIndex {
+			return false
+		}
+	}
+	return true
+}
+
+// rehome returns each group's chunks under another map.
+func rehome(byGroup [][]Chunk, homes *cluster.Map) [][]Chunk {
+	next := make([][]Chunk, len(byGroup))
+	for _, c := range inKeyOrder(byGroup...) {
+		c.Group = homes.At(c.First)
+		next[c.Group] = append(next[c.Group], c)
+	}
+	return next
+}
+
+// transfersBetween lists each pair of groups between which some key changes its home.
+func transfersBetween(before, after *cluster.Map) (transfers []Transfer) {
+	listed := map[Transfer]bool{}
+	for _, r := range slices.Concat(before.Regions, after.Regions) {
+		if one := (Transfer{before.At(r.From), after.At(r.From)}); one.From != one.To && !listed[one] {
+			transfers, listed[one] = append(transfers, one), true
+		}
+	}
+	return transfers
+}
+
+// step has each bin give or take once at most.
+func (r *regrouper) step(steady bool) {
 	counted := Bytes
 	if steady {
 		counted = measures
@@ -93,7 +149,6 @@ func Regroup(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64, steady 
 			r.relieve(cell.groups, m)
 		}
 	}
-	return r.plan
 }
 
 // bin is a cell or a group.
@@ -103,7 +158,7 @@ type bin struct {
 	chunks      []Chunk         // in the order of their keys
 	load, limit Load
 	size        float64 // its share of the nodes, in groups
-	taken       bool    // it has a part in the plan
+	taken       bool    // it has a part in the step
 }
 
 // value is the devices that share the label's value.
@@ -113,14 +168,14 @@ type value struct {
 }
 
 type regrouper struct {
-	plan          Plan
+	homes         cluster.Map
 	groups, cells []*bin
 	values        map[uint64]*value
 	fair          Load // what a value takes to fill a cell
 }
 
-func newRegrouper(t *cluster.Topology, byGroup [][]Chunk, leastBytes float64) *regrouper {
-	r := &regrouper{plan: Plan{Placement: *t.Cells.Placement}, values: map[uint64]*value{}}
+func newRegrouper(t *cluster.Topology, homes cluster.Map, byGroup [][]Chunk, leastBytes float64) *regrouper {
+	r := &regrouper{homes: homes, values: map[uint64]*value{}}
 	var mean Load
 	for range max(1, CellCount(t)) {
 		r.cells = append(r.cells, new(bin))
@@ -208,24 +263,30 @@ func (r *regrouper) relieve(bins []*bin, m int) {
 type cut struct {
 	at     int
 	before Load
+	idle   float64 // the share of the bin's series that lie before it and are idle
 	worth  float64
 }
 
 // cuts returns the places where a bin's chunks may be divided, to give some to another.
-func (r *regrouper) cuts(from, to *bin) (cuts []cut) {
+func (r *regrouper) cuts(from, to *bin, m int) (cuts []cut) {
 	var before Load
+	var idle float64
 	for i, c := range from.chunks {
 		if i == 0 || !sameValue(from.chunks[i-1].Last, c.First) {
-			cuts = append(cuts, cut{i, before, 1})
+			cuts = append(cuts, cut{i, before, idle, 1})
 		} else if v := r.valueOf(c); from.groups == nil || slices.Contains(v.cells, to) || len(v.cells) < r.cellsFor(v, cellsPerShare) {
-			cuts = append(cuts, cut{i, before, cutPrice})
+			cuts = append(cuts, cut{i, before, idle, cutPrice})
 		}
 		before.add(c.Load, 1)
+		if share := c.Load[Index] / from.load[Index]; c.Load[m] < idleShare*share*from.load[m] {
+			idle += share
+		}
 	}
-	return append(cuts, cut{len(from.chunks), before, 1})
+	return append(cuts, cut{len(from.chunks), before, idle, 1})
 }
 
-// bestStretch returns the chunks in a row that best even out a measure between two bins, and overload the taker in no more urgent one.
+// bestStretch returns the chunks in a row that best even out a measure between two bins, with few idle series, and
+// overload the taker in no more urgent one.
 func (r *regrouper) bestStretch(from, to *bin, m int) (first, end int) {
 	const leastWorth = 0.2
 	gap := from.load[m]/from.size - to.load[m]/to.size
@@ -233,16 +294,18 @@ func (r *regrouper) bestStretch(from, to *bin, m int) (first, end int) {
 	if wanted < from.load[m]/32 {
 		return 0, 0
 	}
-	cuts, best := r.cuts(from, to), leastWorth
+	cuts, best := r.cuts(from, to, m), leastWorth
 	for i, a := range cuts {
-		rest := cuts[i+1:]
-		near := sort.Search(len(rest), func(k int) bool { return rest[k].before[m]-a.before[m] >= wanted })
-		for _, b := range rest[max(near-1, 0):min(near+1, len(rest))] {
+		for _, b := range cuts[i+1:] {
 			load := b.before
 			load.add(a.before, -1)
 			part := load[m] / wanted // the sum of the squared loads falls by part × (2 - part)
-			if worth := part * (2 - part) * a.worth * b.worth; worth > best && doubt*load[m] <= gap*to.size && to.bears(load, m) {
+			worth := part * (2 - part) * a.worth * b.worth * (1 - (b.idle - a.idle))
+			if worth > best && doubt*load[m] <= gap*to.size && to.bears(load, m) {
 				first, end, best = a.at, b.at, worth
+			}
+			if part >= 1 {
+				break
 			}
 		}
 	}
@@ -298,7 +361,7 @@ func (r *regrouper) transfer(from, to *bin, first, end int) {
 	from.taken, to.taken = true, true
 	for _, c := range chunks {
 		if v := r.valueOf(c); to.groups != nil && !slices.Contains(v.cells, to) {
-			v.cells = append(v.cells, to) // or one round's transfers together could scatter it
+			v.cells = append(v.cells, to) // or one step's transfers together could scatter it
 		}
 	}
 	for _, giver := range r.groups {
@@ -311,8 +374,7 @@ func (r *regrouper) transfer(from, to *bin, first, end int) {
 		}
 		taker.load.add(sum(slices.DeleteFunc(slices.Clone(chunks), func(c Chunk) bool { return c.Group != giver.id })), 1)
 		giver.taken, taker.taken = true, true
-		r.plan.Placement.Map = r.plan.Placement.Map.Give(giver.id, taker.id, low, high)
-		r.plan.Transfers = append(r.plan.Transfers, Transfer{giver.id, taker.id})
+		r.homes = r.homes.Give(giver.id, taker.id, low, high)
 	}
 }
 

@@ -89,3 +89,63 @@ func TestBalancingComesToRestThoughWeightsAreRough(t *testing.T) {
 		}
 	}
 }
+
+// The model is a fleet whose weights stay as they are. One round must leave it at rest, so that no device moves twice.
+func TestOneRoundBalancesAFleet(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 4))
+	for range 60 {
+		nodes, farms, first := 12+random.IntN(60), 1+random.IntN(60), max(0, 2*random.Float64()-1)
+		top, devices := placedLayout(nodes, 3), someFarms(farms, 30*nodes, first)
+		carryOut(t, top, Regroup(top, weigh(top, devices), 1<<20, true), devices)
+		if next := Regroup(top, weigh(top, devices), 1<<20, true); len(next.Transfers) > 0 {
+			t.Errorf("%d nodes, %d farms, of which the first has %.2f: a second round has %d transfers", nodes, farms, first, len(next.Transfers))
+		}
+		if fullest, _ := fullestDisk(top, devices); fullest > 1.3 {
+			t.Errorf("%d nodes, %d farms, of which the first has %.2f: a disk has %.2f times the mean", nodes, farms, first, fullest)
+		}
+	}
+}
+
+// Twelve farms have a history, and the keys between theirs are of a thousand that have only begun to write.
+func TestATransferOfBytesTakesFewOtherSeriesAlong(t *testing.T) {
+	for seed := range uint64(20) {
+		f := &roughFleet{random: rand.New(rand.NewPCG(seed, 5)), top: placedLayout(18, 3)}
+		for farm := range 1012 {
+			load := Load{Index: 1e-3, Bytes: 1e3}
+			if farm < 12 {
+				load[Bytes] = 1e9 * f.near(0.3)
+			}
+			for range 4 {
+				key := series.NewDevice(map[string]string{"farm": fmt.Sprint(seed, "-", farm), "turbine": fmt.Sprint(len(f.devices))})
+				f.devices = append(f.devices, testDevice{farm, key, load})
+			}
+		}
+		if moved := carryOut(t, f.top, Regroup(f.top, weigh(f.top, f.devices), 1<<20, true), f.devices); moved > 0.05 {
+			t.Errorf("seed %d: %.2f of the devices moved", seed, moved)
+		}
+	}
+}
+
+// A giver keeps its series until the round ends, so it cannot use the room that they will leave.
+func TestNoRoundOverfillsAnIndex(t *testing.T) {
+	for seed := range uint64(100) {
+		f := newRoughFleet(seed, 18, 12)
+		var fullest float64
+		for _, chunks := range weigh(f.top, f.devices) {
+			fullest = max(fullest, sum(chunks)[Index])
+		}
+		for i := range f.devices {
+			f.devices[i].load[Index] /= fullest
+		}
+		byGroup := weigh(f.top, f.devices)
+		plan, held := Regroup(f.top, byGroup, 1<<20, true), make([]float64, len(byGroup))
+		for _, c := range slices.Concat(byGroup...) {
+			if held[c.Group] += c.Load[Index]; plan.Placement.Map.At(c.First) != c.Group {
+				held[plan.Placement.Map.At(c.First)] += c.Load[Index]
+			}
+		}
+		if slices.Max(held) > 1.001 {
+			t.Errorf("seed %d: an index would be %.2f full", seed, slices.Max(held))
+		}
+	}
+}

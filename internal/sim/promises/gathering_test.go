@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
@@ -109,6 +110,34 @@ func TestARoundOutlastsAChangeOfTheControlLeader(t *testing.T) {
 			r.World.Failf("round %d has failed", round)
 		}
 	})
+}
+
+func TestATransferWaitsForABurstOfQueriesButNotForAFlood(t *testing.T) {
+	t.Parallel()
+	const burst = 8 * time.Second
+	for _, lasts := range []time.Duration{0, burst, time.Minute} {
+		placed(t, 1, threeGroups, func(r *rig) {
+			r.Must(r.writeAll(r.Any(), otherSeries(24), 1))
+			r.sealVia(r.Any())
+			began := r.World.Now()
+			for _, m := range r.Machines {
+				for range 20 {
+					m.Process.Go(func() {
+						for r.World.Now() < began+lasts {
+							turn, _ := r.nodes[m.Process].Turns.Take(context.Background(), admission.Flow{Class: 1}, m.Process.Now())
+							m.Process.Sleep(5 * time.Millisecond)
+							turn.Leave()
+						}
+					})
+				}
+			}
+			r.moveAllTo(1)
+			if took := r.World.Now() - began; (took >= burst) != (lasts > 0) || took > 40*time.Second {
+				r.World.Failf("beside %v of queries, the devices had moved after %v", lasts, took)
+			}
+			r.Must(r.wantPoints(r.Any(), 24))
+		})
+	}
 }
 
 // wavering, in a seed that is shuffling, has an operator change the label at any moment.

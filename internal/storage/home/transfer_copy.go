@@ -114,6 +114,9 @@ func (p *pageCopy) copyRuns(ctx context.Context, runs []pageRun) error {
 			return err
 		}
 		defer p.svc.taking.Release()
+		if err := p.svc.Turns.Yield(ctx); err != nil {
+			return err
+		}
 	}
 	began := p.svc.Runtime.Now()
 	for some := range slices.Chunk(runs, probesPerCall) {
