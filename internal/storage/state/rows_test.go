@@ -185,3 +185,33 @@ func TestANewSeriesLeavesOtherDevicesTheirRows(t *testing.T) {
 		t.Error("release 0.6.1 would get stretches with names")
 	}
 }
+
+func TestASnapshotHasTheBuriedTimesOfADeviceOnce(t *testing.T) {
+	sizeWith := func(coded bool) int {
+		s := withRows()
+		if !coded {
+			s.liveFrom.Store(nil)
+		}
+		for at := range int64(100) {
+			s.commit(s.logged(t, rowPart(0, series.Float, 1e18+at)))
+		}
+		before := s.Applied
+		want, _ := s.views(t, before)
+		s.Applied++
+		eraser := s.newEraser(math.MinInt64, math.MaxInt64)
+		for _, r := range s.index.series {
+			eraser.erase(r)
+		}
+		data, restored := s.Snapshot(), script{New(0)}
+		if err := restored.Restore(s.Applied, data); err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := restored.views(t, before); !reflect.DeepEqual(got, want) || !slices.Equal(restored.Snapshot(), data) {
+			t.Errorf("with coded rows %v, the restored state has %v", coded, got)
+		}
+		return len(data)
+	}
+	if old, now := sizeWith(false), sizeWith(true); 3*now > 2*old {
+		t.Errorf("it takes %d bytes, and %d as release 0.6.1 reads it", now, old)
+	}
+}

@@ -49,6 +49,8 @@ type Counters struct {
 	SharesBars bool   `msg:",omitempty"` // there has been a ShareBars
 
 	NestedTables bool `msg:",omitempty"` // a Begin has allowed them
+	// SharesBuried lets a snapshot leave out times: see Buried. A Write that is Coded sets it, so it needs cluster.Version7.
+	SharesBuried bool `msg:",omitempty"`
 
 	LastShelve   uint64 `msg:",omitempty"` // the last Shelve
 	ShelvedAdded uint64 `msg:",omitempty"` // the highest Added of the slices that have been shelved
@@ -109,7 +111,8 @@ type Tombstone struct {
 	hiddenFile *file `msg:"-"` // one that it hides points of, if known, which saves looking for another
 }
 
-// Buried is points in time order, and the log index that wrote each. It never changes.
+// Buried is points in time order, and the log index that wrote each. It never changes. In a snapshot, one with
+// only values has the times and indexes of the one before.
 type Buried struct {
 	T     []int64
 	V     []float64

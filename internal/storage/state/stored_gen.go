@@ -398,8 +398,8 @@ func (z *Buried) Msgsize() (s int) {
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(42)
-	var zb0001Mask uint64 /* 42 bits */
+	zb0001Len := uint32(43)
+	var zb0001Mask uint64 /* 43 bits */
 	_ = zb0001Mask
 	if z.Round == 0 {
 		zb0001Len--
@@ -441,45 +441,49 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.LastShelve == 0 {
+	if z.SharesBuried == false {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.ShelvedAdded == 0 {
+	if z.LastShelve == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.ShelvedSeal == 0 {
+	if z.ShelvedAdded == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.Copied == 0 {
+	if z.ShelvedSeal == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.Dropped == 0 {
+	if z.Copied == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.LastOffload == 0 {
+	if z.Dropped == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.MirroredTurn == 0 {
+	if z.LastOffload == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.LastReopen == 0 {
+	if z.MirroredTurn == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.ReopenedTo == 0 {
+	if z.LastReopen == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.SparesSince == 0 {
+	if z.ReopenedTo == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
+	}
+	if z.SparesSince == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -607,51 +611,56 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.NestedTables)
 		}
 		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+			// string "SharesBuried"
+			o = append(o, 0xac, 0x53, 0x68, 0x61, 0x72, 0x65, 0x73, 0x42, 0x75, 0x72, 0x69, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.SharesBuried)
+		}
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "LastShelve"
 			o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65)
 			o = msgp.AppendUint64(o, z.LastShelve)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "ShelvedAdded"
 			o = append(o, 0xac, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x41, 0x64, 0x64, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.ShelvedAdded)
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "ShelvedSeal"
 			o = append(o, 0xab, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64, 0x53, 0x65, 0x61, 0x6c)
 			o = msgp.AppendUint64(o, z.ShelvedSeal)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "Copied"
 			o = append(o, 0xa6, 0x43, 0x6f, 0x70, 0x69, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Copied)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Dropped"
 			o = append(o, 0xa7, 0x44, 0x72, 0x6f, 0x70, 0x70, 0x65, 0x64)
 			o = msgp.AppendUint64(o, z.Dropped)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "LastOffload"
 			o = append(o, 0xab, 0x4c, 0x61, 0x73, 0x74, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
 			o = msgp.AppendUint64(o, z.LastOffload)
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "MirroredTurn"
 			o = append(o, 0xac, 0x4d, 0x69, 0x72, 0x72, 0x6f, 0x72, 0x65, 0x64, 0x54, 0x75, 0x72, 0x6e)
 			o = msgp.AppendUint64(o, z.MirroredTurn)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "LastReopen"
 			o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x52, 0x65, 0x6f, 0x70, 0x65, 0x6e)
 			o = msgp.AppendUint64(o, z.LastReopen)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "ReopenedTo"
 			o = append(o, 0xaa, 0x52, 0x65, 0x6f, 0x70, 0x65, 0x6e, 0x65, 0x64, 0x54, 0x6f)
 			o = msgp.AppendInt64(o, z.ReopenedTo)
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "SparesSince"
 			o = append(o, 0xab, 0x53, 0x70, 0x61, 0x72, 0x65, 0x73, 0x53, 0x69, 0x6e, 0x63, 0x65)
 			o = msgp.AppendUint64(o, z.SparesSince)
@@ -904,6 +913,12 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NestedTables")
 				return
 			}
+		case "SharesBuried":
+			z.SharesBuried, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SharesBuried")
+				return
+			}
 		case "LastShelve":
 			z.LastShelve, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -978,7 +993,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Int64Size + 12 + msgp.Uint64Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize + 6 + msgp.Uint64Size + 7 + msgp.BoolSize + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 7 + msgp.Uint64Size + 7 + msgp.Uint64Size + 13 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.BoolSize + 13 + msgp.BoolSize + 13 + msgp.BoolSize + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 12 + msgp.Uint64Size + 7 + msgp.Uint64Size + 8 + msgp.Uint64Size + 12 + msgp.Uint64Size + 13 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Int64Size + 12 + msgp.Uint64Size
 	return
 }
 

@@ -243,10 +243,25 @@ func (s *State) countTombstones(count func(until uint64, bytes int64)) {
 
 func (s *State) storedTombstones() []storedTombstones {
 	var stored []storedTombstones
+	previous := new(Buried)
 	for _, r := range s.entombed {
-		stored = append(stored, storedTombstones{r.id, slices.Clone(r.tombstones)})
+		list := slices.Clone(r.tombstones)
+		for i := range list {
+			switch b := list[i].Unsealed; {
+			case b == nil || !s.SharesBuried:
+			case b.hasTimesOf(previous):
+				list[i].Unsealed = &Buried{V: b.V}
+			default:
+				previous = b
+			}
+		}
+		stored = append(stored, storedTombstones{r.id, list})
 	}
 	return stored
+}
+
+func (b *Buried) hasTimesOf(other *Buried) bool {
+	return slices.Equal(b.T, other.T) && slices.Equal(b.Index, other.Index)
 }
 
 // restoreTombstones reports whether the stored ones are sound.
@@ -265,11 +280,11 @@ func (s *State) restoreTombstones(stored []storedTombstones) bool {
 			if b == nil {
 				continue
 			}
+			if len(b.T)+len(b.Index) == 0 || b.hasTimesOf(previous) {
+				b.T, b.Index = previous.T, previous.Index
+			}
 			if len(b.T) == 0 || len(b.V) != len(b.T) || len(b.Index) != len(b.T) {
 				return false
-			}
-			if slices.Equal(b.T, previous.T) && slices.Equal(b.Index, previous.Index) {
-				b.T, b.Index = previous.T, previous.Index
 			}
 			previous = b
 		}

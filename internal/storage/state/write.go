@@ -86,6 +86,7 @@ func (sv *sieve) sift(fresh []head.Point, r *record, col *batch.Column, stored [
 
 // apply adds a part's new points to the heads.
 func (w *Write) apply(s *State, part []byte) *Result {
+	s.SharesBuried = s.SharesBuried || w.Coded
 	if first := s.receipts.find(w.ID); first != nil {
 		return &Result{Receipt: first}
 	}
