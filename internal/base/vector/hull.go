@@ -1,6 +1,9 @@
 package vector
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Path is points in the order of X, and their indexes in some longer list.
 type Path struct {
@@ -19,10 +22,7 @@ func (p *Path) Peel(from *Path, margin float64) {
 	}
 	toX, toY, toIndex := p.X[:last+1], p.Y[:last+1], p.Index[:last+1]
 	toX[0], toY[0], toIndex[0] = x[0], y[0], index[0]
-	n, done, side := 1, 0, 1.0
-	if margin < 0 {
-		side = -1
-	}
+	n, done := 1, 0
 	if tier == AVX512 {
 		done = last - 1
 		n += peel512(p, from, done, margin)
@@ -30,16 +30,32 @@ func (p *Path) Peel(from *Path, margin float64) {
 		done = (last - 1) &^ 3
 		n += peel256(p, from, done, margin)
 	}
-	for i := done + 2; i < len(x); i++ { // whether a point stays is hard to predict, so nothing branches on it
-		rise, next := y[i-1]-y[i-2], y[i]-y[i-2]
-		inside := float64((rise+margin)*(x[i]-x[i-2]))*side < float64(next*(x[i-1]-x[i-2]))*side
-		toX[n], toY[n], toIndex[n] = x[i-1], y[i-1], index[i-1]
-		n += 1 - (oneIf(inside) | oneIf(rise == 0)&oneIf(next == 0))
+	if done < last-1 {
+		n += peelGo(toX[n:], toY[n:], toIndex[n:], x[done:], y[done:], index[done:], margin)
 	}
 	toX[n], toY[n], toIndex[n] = x[last], y[last], index[last]
 	p.X = p.X[:n+1]
 	p.Y = p.Y[:n+1]
 	p.Index = p.Index[:n+1]
+}
+
+// peelGo appends the points between the ends that stay. That is hard to predict, so nothing branches on it.
+func peelGo(toX, toY []float64, toIndex []int32, x, y []float64, index []int32, margin float64) (n int) {
+	y, index, toY, toIndex = y[:len(x)], index[:len(x)], toY[:len(toX)], toIndex[:len(toX)]
+	x0, x1, y0, y1, lower := x[0], x[1], y[0], y[1], margin < 0
+	for i := 2; i < len(x); i++ {
+		x2, y2 := x[i], y[i]
+		rise, next := y1-y0, y2-y0
+		own, line := float64((rise+margin)*(x2-x0)), float64(next*(x1-x0))
+		if lower {
+			own, line = line, own
+		}
+		toX[n], toY[n], toIndex[n] = x1, y1, index[i-1]
+		sloped := (math.Float64bits(rise) | math.Float64bits(next)) << 1
+		n += oneIf(own >= line) & oneIf(sloped != 0)
+		x0, x1, y0, y1 = x1, x2, y1, y2
+	}
+	return n
 }
 
 func oneIf(is bool) int {
