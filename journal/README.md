@@ -243,6 +243,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | Entry | What was run |
 |---|---|
 | [formats-0.7.0](runs/formats-0.7.0.md) | A live week, posts and backfills with the formats of version 7, beside 0.6.1 |
+| [writes-0.7.0](runs/writes-0.7.0.md) | Collectors, remote write, Arrow, backfills and memory beside 0.6.1, and one node beside VictoriaMetrics |
 | [fixes-0.7.0](runs/fixes-0.7.0.md) | The scripts of known bugs after the fixes of 0.7.0, and what those fixes cost |
 | [history-check-0.7.0](runs/history-check-0.7.0.md) | The independent checker's runs, its extension to held values, and what it did not check |
 | [new-seeds-0.7.0](runs/new-seeds-0.7.0.md) | The fault tests on 30 new seeds each, and two faults of tests |

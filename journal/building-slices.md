@@ -25,7 +25,7 @@ These are ns for a point that is built once, in runs of 8 hours or 100 minutes, 
 | And columns fitted and packed with AVX2, and whole leaves not copied | 19; 26; 18 | 22; 30; 20 | |
 
 A hull was found by listing the records from each end, and then by Andrew's chain. Both were scalar, and the chain's branches are as random as the data.
-Now each round drops all points that lie inside their neighbours, eight at a time, and the chain only confirms what is left. **Without vectors, as on ARM64, that is slower than before**: in one noisy run, slices took up to 1.3 times as long and levels 1.6.
+Now each round drops all points that lie inside their neighbours, eight at a time, and the chain only confirms what is left. **Without vectors, as on ARM64, that is slower than before**: in two noisy runs, slices took 1.0 to 1.3 times as long, and levels 1.05 to 1.9.
 
 | Option | Verdict |
 |---|---|
@@ -45,7 +45,9 @@ Now each round drops all points that lie inside their neighbours, eight at a tim
 | Bytes to disk | 154.6 | 58.1 | 60 |
 | Bytes between zones | 91.8 | 23.7 | 30 |
 
-The bytes were met before this work: `e0dee513` gave 58.5 and 23.7, and the older 76 and 34 were from before short runs waited for their levels. That run took 1,794 ns on three cores of a quieter host, with a meter that scraped the nodes twice for each seal. So it shows nothing of what these changes gain in a week. By the second table it is about 200 ns.
+The bytes were met before this work: `e0dee513` gave 58.5 and 23.7, and the older 76 and 34 were from before short runs waited for their levels. That run took 1,794 ns on three cores of a quieter host, with a meter that scraped the nodes twice for each seal.
+
+Ten hours of 12 devices, which build no tier, ran in turn with that build on a quiet machine. Seals and the rest took 585, 621 and 631 ns against 724, 730 and 723.
 
 **What stands in the way** is tiers and levels, at 540 ns, whose profiles are flat: no function has over an eighth. The benchmark's small fleet also adds the same 400 to 600 ns to both releases.
 

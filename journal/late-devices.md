@@ -34,8 +34,11 @@ Seals and merges were a fifth of the profile. Those files also spanned the rest 
 | MB written | 2,089; 2,120; 2,153 | 1,316; 1,338; 1,298 |
 | Most memory of a node, MiB | 905 to 1,040 | 723 to 781 |
 
-That is all of version 7, and less than I had expected. By the profile, rule 1 left seals at 4% of the CPU, and probes and times at 7%. But merges then built tiers for 21%, which rule 3 is for. Without it, one pair on another quiet machine gave 1,097 ns against 1,255.
-Levels are still a tenth. Rule 2 has been seen only in the simulation.
+Those rules and [quicker builds](building-slices.md) alone, in turn with `e0dee513`, gave 1,000, 818 and 1,068 ns against 1,225, 1,184 and 1,348.
+That is less than I had expected. By the profile, rule 1 left seals at 4% of the CPU, and probes and times at 7%. But merges then built tiers for 21%, which rule 3 is for. Without it, one pair on another quiet machine gave 1,097 ns against 1,255.
+Levels are still a tenth.
+
+On the eight nodes, with rules 1 and 2 and other work on charts, the replay went as fast as before. The worst class of dashboards then had a p99 of 1,100 ms beside it, and 610 without it. That is one run, on other hosts.
 
 ## What the model found
 
@@ -50,6 +53,11 @@ Each replica lists which entry wrote each point. A device whose points are all i
 The rows of such a device are now counted once for all its series, and a series with the counts of the one before is skipped. The bytes are the same.
 
 At first the whole device was counted whenever the walk came to it. But fields that appear later get IDs among other devices', and a backfill of `scada` spent 11% of its time counting again. So that now begins with the fifth series in turn.
+
+## Points that a move buries
+
+A move of two million live series stalled its groups for seconds. Their unsealed points went into tombstones, and each checkpoint and copy wrote those at 27 bytes a point, with a device's times once for each field.
+Those times are now written once, so lines take about 9. It has not been run at that size, fields with their own times gain nothing, and the group still waits while they are encoded.
 
 ## Leads
 

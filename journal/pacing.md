@@ -70,7 +70,7 @@ Nodes of four cores, 2 ms apart, took 10,000 posts a second. Without dashboards 
 A node now needs a tick that is at least as long as its covers take, up to 24 ms. That has been seen only in the simulation.
 
 Beside dashboards the posts waited 110 ms, and 210 at p99, where the target is 100. No tick of 96 ms can meet that, so I built one of at most 48 beside queries: `experiments/lost/tick-of-48-beside-queries.patch`.
-By the figure above it costs 0.7 of the 24 cores that a burst can get. Yet the p99 there was 150 ms even on a short tick without dashboards, so the target would still be missed. It was not run on those machines, and dashboards come first.
+By the figure above it costs 0.7 of the 24 cores that a burst can get. Yet the p99 there was 150 ms even on a short tick without dashboards. One run with it, on hosts that withheld more time, gave 85 and 240 ms. So the target is missed either way, and dashboards come first.
 
 The entries of seals and merges each had a round to themselves. While writes come within 12 ms of each other, they now wait that long for one. In the worst seed of the simulation's backfill that took a post from 0.50 syncs to 0.33.
 

@@ -27,8 +27,9 @@ func startReplay(ctx context.Context, live []*sender, began, from, until time.Ti
 		r.all.Go(func() {
 			e := encoders.Get().(*encoder)
 			for s.stored < end && time.Now().Before(until) {
-				next, points := min(s.stored+int64(request), end), 0
-				if s.request, points = e.request(s, next); s.send(ctx) != nil {
+				next := min(s.stored+int64(request), end)
+				text, points := e.request(s, next)
+				if s.request = text; s.send(ctx) != nil {
 					s.failures++
 					time.Sleep(time.Second)
 					continue
