@@ -53,7 +53,23 @@ Another run on three cores, at `0816d4e8`, gave 0.61, 0.76, 2.0 and 3.4 s for th
 
 **A year was counted and not timed here.** 200 series take about 19,000 requests and 1.3 GB, so 3 s needs a store that gives 6,500 requests and 450 MB a second.
 
+## A year, in spans
+
+`experiments/offload --series 15 --every 4 --days 371 --nodes 1`, with three dashboards for each row. Each row has those above it. The target is 450 requests, which is 6,000 for 200 series.
+
+| | Requests | MB | The slowest, s |
+|---|---|---|---|
+| 0.6.1, from [spans](spans.md) | 1,551 | 82 | 2.5 |
+| Spans | 957 | 39 | 1.6 |
+| A long run's coarsest sieve has a copy of the guide and the first leaves | 779 | 36 | 1.2 |
+| **Without a copy, a run of few buckets reads its guide only at a miss** | 649 | 31 | 1.2 |
+
+That is about 8,700 for 200 series, so **the target is missed**. The copies add 0.4% to the store.
+We had counted on 410, for 13 runs a series. But three of the 15 have 2 to 10 points a second, and stay in weekly runs. Of the traced requests, 314 are sieves with their first leaves, 73 directories, 54 the ranks of the range's ends, and about 100 misses.
+One request for each run and each directory would be about 350 already. To go lower, the coarsest sieves of a file would have to lie together, beside its directory.
+
+A look-up that counted the points of offloaded series probed their runs in turn, and took 166 requests for 600 short ones. It now preloads them as a chart does, and takes at most 12.
+
 ## Leads
 
-- A year's run needs 29 picks, and its survey the leaves at two bucket ends, which lie a price or more into the run. Sums from the sieve would spare those. We reckon that is a third of the requests, and half of the bytes.
 - An hour waits for the directory, the guide and the leaves. Directories and guides on the nodes would leave one wait, and half the requests.

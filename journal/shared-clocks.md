@@ -76,6 +76,7 @@ The dashboards are of three whole nodes at rest, by `experiments/compare/builds`
 | Summaries that name points by row | The only way to 2.0. The same values on an even clock take 1.41, so it would be about 1.7. But each of a chart's 1,500 picks would need its block, in 30 MB of clock for 90 days. That is an estimate, and was not tried |
 | Candidates' times as ticks and jitter | They take 39 bits each and 0.54 bytes a point. By count, 31 bits would save 4% of the file, for a slower page |
 | A cache of decoded blocks for a dashboard | A block is decoded for each field that reads it. That is the work that its own column took, and 16% of a day's dashboard of 60 fields. To save it, each core would keep 340 KB for a day at 1 Hz, and need a device's fields in turn. It is the only way that we know to get below 0.6.1 there |
+| Sharpening a vague mean from the values alone | The doubt is nearly all in the values, and such misses are half of a week's. By count a week's reads would fall from 1.65 times those of own times to about 1.25, and those of 90 days from 1.45 to 1.25. It needs a leaf that decodes without its times |
 | A clock that is the union of its runs' times | It needs two passes. With one point in 100 missing from each field, extras and skips cost 0.14 bytes a point |
 | Moving an outgrown clock's other followers onto its heir | Some would lose by it, so each would have to be coded twice to tell |
 

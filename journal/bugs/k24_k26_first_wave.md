@@ -23,8 +23,11 @@ The refusal in `slow-readers` showed again, 0.5 s into the flood and after 41 ms
 | That, and slight posts go apart | 0.2 to 0.6 s |
 | **The same, but only once the trip is 25 ms old**, so that a quick cluster holds nothing | 0.4 to 0.8 s, on 18 seeds |
 
-**Still open.** `slow-readers` on real nodes that share cores. Its last three rounds held up nobody, but nothing has changed that explains the earlier misses below.
-In one of the three, 7 of the flood's own requests got `unavailable` and no early refusal. That was not traced.
+A modest client's queries now also [go first on the nodes](../deadlines.md#one-line-for-long-charts). In the simulation, its slowest long chart beside a flood of the same size fell from 943 ms to 296.
+
+**Still open.** With the check itself on the nodes' three cores of a busy host, `slow-readers` held a bystander's dashboard for up to 1.2 and 2.05 s in two runs before that change, and 1.5 s in one after it. The host's load decided more than the build did.
+
+Three earlier rounds held up nobody. In one of those, 7 of the flood's own requests got `unavailable` and no early refusal. That was not traced.
 
 **What failed earlier.** With the [line](../line.md) in place of that door, the simulated bystander still waited up to 1.8 s, on 4 seeds of 4. With two trips under way at a gateway in place of three, it did on 2 of 4. A least limit of one large write for an overloaded door shortened a modelled queue from 1.03 s to under 0.8 s. The real test still failed with it, so it was left out. A price for each group would narrow the first wave, but bundles make a group cheap where writes are many, so it needs measuring.
 
