@@ -244,6 +244,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 |---|---|
 | [formats-0.7.0](runs/formats-0.7.0.md) | A live week, posts and backfills with the formats of version 7, beside 0.6.1 |
 | [writes-0.7.0](runs/writes-0.7.0.md) | Collectors, remote write, Arrow, backfills and memory beside 0.6.1, and one node beside VictoriaMetrics |
+| [reads-0.7.0](runs/reads-0.7.0.md) | What a dashboard costs beside 0.6.1, from disk and warm |
 | [fixes-0.7.0](runs/fixes-0.7.0.md) | The scripts of known bugs after the fixes of 0.7.0, and what those fixes cost |
 | [history-check-0.7.0](runs/history-check-0.7.0.md) | The independent checker's runs, its extension to held values, and what it did not check |
 | [new-seeds-0.7.0](runs/new-seeds-0.7.0.md) | The fault tests on 30 new seeds each, and two faults of tests |
