@@ -33,4 +33,5 @@ So the debt alone still decides once the waiters, times the cluster's nodes, are
 - Counting a request's time from the age of those that run. After a stall that is the stall's length, and five waiters looked like seconds of work.
 - Trusting the queues where no request has finished. Bodies that wait for each other's memory were then refused only at their timeout.
 
+With the rule, that backfill's viewers got 1,455 answers in seven minutes on three cores, and no refusal or failure. The old rate would have given two or three.
 The refusals beside a restart were never traced on real nodes. This fault explains them, but the model is the only evidence.
