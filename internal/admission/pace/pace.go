@@ -37,11 +37,12 @@ const (
 	Rewrite          // of files that no chart or write needs rewritten soon
 	RewriteOffloaded // apart, as its turns last for as long as a store hangs
 	Scrub
-	Summary // building side files; like Backup, it is free while the node serves no queries
+	Summary  // building side files; like Backup, it is free while the node serves no queries
+	Transfer // of devices' history to another group; like Backup, it is free while the node serves no queries
 	kinds
 )
 
-var names = [kinds]string{"backup", "check", "copying", "repair", "rewrite", "rewrite_offloaded", "scrub", "summary"}
+var names = [kinds]string{"backup", "check", "copying", "repair", "rewrite", "rewrite_offloaded", "scrub", "summary", "transfer"}
 
 // Step is what a step of work has used. The dearest of its parts is its price.
 type Step struct {
@@ -62,7 +63,7 @@ func timeFor(bytes, rate int64) time.Duration {
 
 // Budget is safe for concurrent use.
 type Budget struct {
-	// Served, if set before the first step, reports whether a query was answered so lately. A backup's steps are too
+	// Served, if set before the first step, reports whether a query was answered so lately. The steps of a backup or a transfer are too
 	// few to meet short queries at work.
 	Served func(within time.Duration) bool
 	// Yield, if set before the first step, pauses a Stepper while queries queue: see gate.Cores.Yield.
@@ -98,8 +99,8 @@ func New(rt sched.Runtime, busy func() bool, metrics prometheus.Registerer) *Bud
 
 // Spend waits until a step has been paid for, with the earlier ones of its kind. It fails only when ctx ends.
 func (b *Budget) Spend(ctx context.Context, kind Kind, step Step) error {
-	served := kind == Backup && b.Served != nil && b.Served(busyMemory)
-	if (kind == Backup || kind == Check || kind == Summary) && !b.servesQueries() && !served {
+	served := (kind == Backup || kind == Transfer) && b.Served != nil && b.Served(busyMemory)
+	if (kind == Backup || kind == Check || kind == Summary || kind == Transfer) && !b.servesQueries() && !served {
 		return nil
 	}
 	owed, notBefore := b.charge(kind, step)

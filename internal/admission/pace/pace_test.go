@@ -54,7 +54,7 @@ func TestKindsShareOneBudget(t *testing.T) {
 	}
 }
 
-func TestBackupsYieldOnlyToQueries(t *testing.T) {
+func TestBackupsAndTransfersYieldOnlyToQueries(t *testing.T) {
 	const streams, chunks = 8, 40
 	for _, c := range []struct {
 		name        string
@@ -66,13 +66,15 @@ func TestBackupsYieldOnlyToQueries(t *testing.T) {
 		{"busy now and then", 10, 10 * time.Second, 11 * time.Second},
 		{"busy only at first", 1000, time.Second, 2 * time.Second},
 	} {
-		w, looks := sim.NewWorld(1), -1
-		b := New(w.Main(), func() bool { looks++; return c.busyEvery > 0 && looks%c.busyEvery == 0 }, nil)
-		err := w.Run(func() {
-			_ = sched.Each(b.rt, streams*chunks, streams, func(int) error { return b.Spend(context.Background(), Backup, Step{Bytes: mib, Rate: 32 * mib}) })
-		})
-		if err != nil || w.Now() < c.least || w.Now() > c.most {
-			t.Errorf("%s: 320 MiB took %v: %v", c.name, w.Now(), err)
+		for _, kind := range []Kind{Backup, Transfer} {
+			w, looks := sim.NewWorld(1), -1
+			b := New(w.Main(), func() bool { looks++; return c.busyEvery > 0 && looks%c.busyEvery == 0 }, nil)
+			err := w.Run(func() {
+				_ = sched.Each(b.rt, streams*chunks, streams, func(int) error { return b.Spend(context.Background(), kind, Step{Bytes: mib, Rate: 32 * mib}) })
+			})
+			if err != nil || w.Now() < c.least || w.Now() > c.most {
+				t.Errorf("%s, %s: 320 MiB took %v: %v", names[kind], c.name, w.Now(), err)
+			}
 		}
 	}
 }

@@ -136,7 +136,7 @@ func (p *pageCopy) copyRuns(ctx context.Context, runs []pageRun) error {
 	if err := p.flushMost(ctx); err != nil || !p.first {
 		return err
 	}
-	return p.svc.Background.Spend(ctx, pace.Repair, pace.Step{Core: p.svc.Runtime.Now() - began})
+	return p.svc.Background.Spend(ctx, pace.Transfer, pace.Step{Core: p.svc.Runtime.Now() - began})
 }
 
 func (p *pageCopy) read(ctx context.Context, runs []pageRun) (points []manifest.Points, _ error) {
