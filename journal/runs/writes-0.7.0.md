@@ -50,4 +50,4 @@ That is Debian's release 1.79.5, which is old. It keeps one copy, and does not s
 ## The disk during a replay
 
 `-backfill 168h -fleet thin -devices 100 -linger 105s` ran once, on a busy host. The disks held up to 1,068 MB, and 628 at the end. That is 1.7 times, but both have 201 MB of spare log segments, and without those it is 2.0.
-Over the 427 MB of data alone it is 2.5, [as before](../merges-by-the-clock.md#the-disk-during-a-replay). A week of one `mixed` device wrote 41 bytes a point, and [the aim of 15](../building-slices.md#bytes-that-stay) is under the floor.
+Over the 427 MB of data alone it is 2.5, [as before](../merges-by-the-clock.md#the-disk-during-a-replay). A week of one `mixed` device wrote 43 bytes a point, though its series were too long for `waysin` to read back. [The aim of 15](../building-slices.md#bytes-that-stay) is under the floor.
