@@ -54,6 +54,16 @@ The host withheld much time in the first three runs, which are the first two of 
 
 At `5d8cfa1e`, 115 of 122 scripts on losses, deletes, recovery, answers, limits and nodes passed. Six of the others are among those that [failed before](fixes-0.7.0.md), and `known_k17_posts_never_catch_up` had too few cores to start.
 
+At `4aa7d487`, all 268 scripts of `bugs` and `faults/nodes` ran, six at a time on three cores, each in a network namespace. 257 passed, and **11 did not**. Where one needs an older program, that was 0.6.1.
+
+| Script | Why | Run again alone |
+|---|---|---|
+| `known_k4_upgrade_expires`, `short_windows_at_clock_change`, `unavailable_omits_ranges`, `override_keeps_old_cut`, `override_restarts_healthy_group`, `whole_series_uneven_domains` | They [failed before](fixes-0.7.0.md) | No |
+| `new_node_takes_live_identity` | `status` failed in its set-up, 3 s after a node had moved | Passed |
+| `named_token_overloaded_after_restart` | Its set-up found the starved cluster refusing the load | Passed |
+| `recheck_after_overlap` | A file that the store had lost was not mended. Its later backups uploaded new files, so we take it that the cluster had merged that one away | Passed |
+| `known_k17_posts_never_catch_up`, `woken_node_stalls_the_others` | They need five and eight cores | RERUN |
+
 ## Exports that disagreed
 
 `scripts/race.sh` failed once at `a44caa9d`, with no race, and eight times "a chart differs from the reference". It had passed twice on the same product code.
