@@ -20,7 +20,7 @@ const (
 	reignPatience = time.Second
 	// rollCallLimit is how long a member may take to answer. One that is wrongly left out costs only a needless reign.
 	rollCallLimit = 500 * time.Millisecond
-	reignLimit    = 10 * time.Second
+	reignLimit    = 10 * time.Second // for the first heir: see crowning.limit
 	reignWidth    = 8 // groups at once; each heir holds a copy of its state
 )
 
@@ -30,6 +30,31 @@ type crowning struct {
 	mu    locks.Mutex[crowning]
 	group cluster.GroupID
 	until time.Duration
+	led   map[cluster.GroupID]uint64 // the term of each group's reign when it last had a leader, or was first seen
+}
+
+func (c *crowning) note(reign cluster.Reign, led bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, seen := c.led[reign.Group]; led || !seen {
+		if c.led == nil {
+			c.led = map[cluster.GroupID]uint64{}
+		}
+		c.led[reign.Group] = reign.Term
+	}
+}
+
+// limit returns how long the heir of a reign may take. That doubles with each reign before it that gave the group no leader, so
+// one succeeds however large the state is.
+func (c *crowning) limit(group cluster.GroupID, term uint64) time.Duration {
+	const mostDoublings = 6
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	led, seen := c.led[group]
+	if !seen || term < led+cluster.OverrideLeap {
+		return reignLimit
+	}
+	return reignLimit << min((term-led)/cluster.OverrideLeap-1, mostDoublings)
 }
 
 func (c *crowning) set(group cluster.GroupID, until time.Duration) {
@@ -55,7 +80,11 @@ func (n *Node) watchLeaderless(ctx context.Context) {
 		var due []cluster.GroupID
 		still := map[cluster.GroupID]time.Duration{}
 		for _, id := range replicas {
-			if id == cluster.ControlGroup || n.isLed(id) {
+			if id == cluster.ControlGroup {
+				continue
+			}
+			led := n.isLed(id)
+			if n.crowning.note(n.Control.Topology().Reign(id), led); led {
 				continue
 			}
 			at, known := since[id]
@@ -131,7 +160,7 @@ func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus
 
 // beginReign makes this node's replica the heir, if it has all that was confirmed.
 func (n *Node) beginReign(ctx context.Context, group cluster.GroupID, survivors consensus.Survivors, partner cluster.NodeID) error {
-	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, reignLimit)
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, n.crowning.limit(group, n.Control.Topology().Reign(group).Term+cluster.OverrideLeap))
 	defer cancel()
 	if err := n.requireConfirmed(ctx, group); err != nil { // a claim would stop the replicas that do have it
 		return err

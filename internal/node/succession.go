@@ -188,7 +188,7 @@ func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
 		return nil, err
 	}
 	defer n.changing.Release()
-	n.crowning.set(group, n.cfg.Runtime.Now()+reignLimit)
+	n.crowning.set(group, n.cfg.Runtime.Now()+n.crowning.limit(group, r.Ballot.Term))
 	defer n.crowning.set(group, 0)
 	var err error
 	if group == cluster.ControlGroup {

@@ -3,12 +3,14 @@ package promises
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
@@ -41,31 +43,50 @@ func onCheckpoint(m *sim.Machine, f func() error) {
 	}
 }
 
-// The heir's replica is halted while it stores its checkpoint, and the machine that was away comes back just then.
+// reignsAfterASlowHeir returns how many follow the first. The heir's replica is halted while it stores its checkpoint, and the
+// machine that was away comes back just then.
+func (r *rig) reignsAfterASlowHeir(home []*sim.Machine, least, most time.Duration) uint64 {
+	r.writeFor(time.Second)
+	for _, m := range home {
+		onCheckpoint(m, func() error { m.Process.Sleep(r.World.Between(least, most)); return nil })
+	}
+	home[0].Kill()
+	putBack(home[1], home[1].Disk)
+	r.Await(returnLimit, func() error {
+		if len(r.topology().Reigns) == 0 {
+			return errors.New("nobody has claimed the group")
+		}
+		return nil
+	})
+	first := r.topology().Reign(0)
+	home[0].Start()
+	r.Await(recoveryLimit, r.leaderless)
+	return (r.topology().Reign(0).Term - first.Term) / cluster.OverrideLeap
+}
+
 func TestASlowHeirIsNotDeposed(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, _, home []*sim.Machine) {
-			r.writeFor(time.Second)
-			for _, m := range home {
-				onCheckpoint(m, func() error { m.Process.Sleep(r.World.Between(2*time.Second, 5*time.Second)); return nil })
-			}
-			home[0].Kill()
-			putBack(home[1], home[1].Disk)
-			r.Await(returnLimit, func() error {
-				if len(r.topology().Reigns) == 0 {
-					return errors.New("nobody has claimed the group")
-				}
-				return nil
-			})
-			first := r.topology().Reign(0)
-			home[0].Start()
-			r.Await(recoveryLimit, r.leaderless)
-			if last := r.topology().Reign(0); last != first {
-				r.World.Failf("%d reigns have followed the first", (last.Term-first.Term)/cluster.OverrideLeap)
+			if n := r.reignsAfterASlowHeir(home, 2*time.Second, 5*time.Second); n > 0 {
+				r.World.Failf("%d reigns have followed the first", n)
 			}
 		})
 	})
+}
+
+// A state of gigabytes takes about 20 s to store.
+func TestAnHeirWithALargeStateIsNotDeposed(t *testing.T) {
+	t.Parallel()
+	var broken error
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return apart(seed, func(r *rig, _, home []*sim.Machine) {
+			if n := r.reignsAfterASlowHeir(home, 18*time.Second, 22*time.Second); n > 0 {
+				broken = fmt.Errorf("%d reigns have followed the first", n)
+			}
+		})
+	})
+	knownbug.Expect(t, "large_state_repeats_reigns", broken, `\d+ reigns have followed the first`)
 }
 
 // Another program has filled a disk, but for the little that the log needs.
