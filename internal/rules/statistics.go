@@ -44,7 +44,20 @@ func (r *round) olderStatistics(ctx context.Context, batch []job) error {
 	if err != nil {
 		return err
 	}
+	if len(r.Control.Topology().Renames) > 0 {
+		for i := range results {
+			r.dropExpiring(&results[i])
+		}
+	}
 	return r.record(ctx, results)
+}
+
+// dropExpiring leaves alone the windows that begin before the cut-off. A rename brings a series' points before the spared value,
+// which alone shows that such a window has lost others.
+func (r *round) dropExpiring(res *result) {
+	cutoff := r.group.State.KeptFrom(series.Series{Name: res.source.names[0], Device: res.source.device})
+	res.source.From = min(max(res.source.From, cutoff), res.source.To-1)
+	res.points = slices.DeleteFunc(res.points, func(p chart.Point) bool { return p.T < res.source.From })
 }
 
 // statistics returns a result for each series and function of a batch, even if it has no points.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
 const plantTurbines = 4
@@ -318,6 +320,54 @@ func TestStatisticsAreStoredBeforeExpiryAndAreThenFinal(t *testing.T) {
 		delete(sums, hours[2])
 		delete(sums, hours[3])
 		settles()
+	})
+}
+
+// The steps are those of a slow rename of P0 to P1. Its statistics are copied before its points, after them, or not at all.
+func TestARenameChangesNoFinalStatistic(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			hours, sums := r.expireIntoAWindow()
+			r.surely(func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
+			r.Sleep(2 * time.Minute) // until the expired points have left the heads and slices
+			record := func(ended bool) {
+				r.surely(func(ctx context.Context, n *node.Node) error {
+					_, err := n.ChangeRename(ctx, admin.RenameChange{Command: "rename", Ended: ended})
+					return err
+				})
+			}
+			copyStatisticsIf := func(now bool) {
+				var b batch.Builder
+				if b.AddColumn(plant("hourly", 1), "a_sum", hours, []float64{6, 6, 6, 6}, 0); now {
+					r.Must(r.writeBuilt(&b))
+				}
+			}
+			record(false)
+			copyStatisticsIf(seed%3 == 0)
+			r.put("a", 1, hours[1]+int64(30*time.Minute), 10*time.Minute, slices.Repeat([]float64{1}, 15)...)
+			r.Sleep(time.Minute)
+			copyStatisticsIf(seed%3 == 1)
+
+			old := []string{`a{turbine="P0"}`}
+			baton, _ := r.takeBaton(r.Any())
+			r.surely(func(ctx context.Context, n *node.Node) error {
+				pick := leaders.SparedRequest{Selectors: old, First: math.MinInt64, Last: math.MaxInt64}
+				_, err := n.Leaders.MoveSpared(ctx, baton, pick, series.Renaming{Labels: map[string]string{"turbine": "P1"}})
+				return err
+			})
+			r.keepBaton(r.Any(), baton, false)
+			_, err := r.deleteVia(r.Any(), chart.Deletion{Selectors: old})
+			r.Must(err)
+			record(true)
+			r.Sleep(time.Minute)
+			r.Must(r.hasPoints(`a_sum{turbine="P0"}`, map[int64]float64{hours[0]: 6, hours[1]: 6})())
+			if seed%3 == 2 {
+				delete(sums, hours[0])
+				delete(sums, hours[1])
+			}
+			r.Must(r.hasPoints(`a_sum{turbine="P1"}`, sums)())
+		})
 	})
 }
 

@@ -213,6 +213,7 @@ func (s *State) bestow(e *Bestow) {
 		r := s.define(given.Series)
 		purgeFrom := s.sparings.now(r.id).PurgeFrom
 		if e.Mirror {
+			s.noteUntold(r)
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
 			purgeFrom = max(r.keepFrom, s.dueBefore(r, e.Clock))
 		}

@@ -129,6 +129,16 @@ func (s *State) IntactFrom(name series.Series, every int64) int64 {
 	return math.MaxInt64
 }
 
+// KeptFrom returns a series' cut-off.
+func (s *State) KeptFrom(name series.Series) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if r := s.index.find(name); r != nil {
+		return r.keepFrom
+	}
+	return math.MinInt64
+}
+
 // Unsealed is some points of a device's series. Its zero value is ready, and reuse avoids allocation.
 type Unsealed struct {
 	Columns   []Column // with only T and V
