@@ -218,3 +218,69 @@ func TestAGroupComesThoughOnlyAnotherFieldHasPointsThere(t *testing.T) {
 		}
 	}
 }
+
+// Each word is in turn the name of a field and a label, a label's value and a string. Pushdown spells it in selectors and formulas.
+func TestPushingDownTakesAnyNameAndString(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	words := []string{
+		"plain", "time", "TIME", "select", "true", "null", "and", "inf", "now", "7", "1h", "*", "$x", "/a/", "--", "/*", "a.b", "a::float", "a|b", "(", "{a}", "a,b=c", " ", "a ",
+		`"`, `a"b`, "'", `\`, `a\nb`, "a\nb", "a\rb", "a\r\nb", "a\tb", "\x01", "%", "_", "é", "\ufffd", "\ufeff", "\u2028", "😀", "__name__x", "_field", "#text", "a_text", strings.Repeat("long", 60),
+	}
+	for i, word := range words {
+		var batch []client.Points
+		for k, id := range []string{word, word + word, "other", ""} {
+			labels := map[string]string{"_measurement": fmt.Sprint("m", i), word: id}
+			series := func(name string) client.Series { return client.Series{Name: name, Labels: labels} }
+			batch = append(batch,
+				client.Points{Series: series(word), T: []int64{1, 2, 3}, V: []float64{float64(k), 5, 9}},
+				client.Points{Series: series(word), T: []int64{1, 2, 4, 5}, Text: []string{word, "b", word + word, ""}},
+				client.Points{Series: series("x"), T: []int64{1, 3, 4, 5}, V: []float64{1, 2, 4, 8}})
+		}
+		must(s.client.WriteBulk(t.Context(), batch))
+	}
+	snapshot, _ := s.openSource("", 0)
+	for i, word := range words {
+		table := fmt.Sprint("m", i)
+		names := []string{"TABLE", table, "WORD", "'" + strings.ReplaceAll(word, "'", "''") + "'"}
+		stored := s.sourceTable(snapshot, table)
+		for k, m := range stored.Members {
+			if m.Name == word {
+				names = append(names, []string{"LABEL", "NUMBER", "STRING"}[len(names)/2-2], `"`+strings.ReplaceAll(stored.Columns()[k].Name, `"`, `""`)+`"`)
+			}
+		}
+		for _, text := range []string{
+			"SELECT sum(x), count(*) FROM TABLE WHERE NUMBER > 1",
+			"SELECT sum(NUMBER) FROM TABLE WHERE x < NUMBER OR NUMBER = 0",
+			"SELECT sum(x) FROM TABLE WHERE STRING = WORD",
+			"SELECT sum(x) FROM TABLE WHERE STRING NOT IN (WORD, '')",
+			"SELECT sum(x) FILTER (WHERE STRING = ''), last(STRING, time_ns) FILTER (WHERE x < 5) FROM TABLE",
+			"SELECT LABEL, sum(NUMBER), first(STRING, time_ns) FROM TABLE GROUP BY 1",
+			"SELECT LABEL, count(x) FROM TABLE WHERE LABEL = WORD GROUP BY 1",
+			"SELECT LABEL, max(NUMBER) FROM TABLE WHERE LABEL <> WORD AND x > 0 GROUP BY 1",
+			"SELECT * FROM TABLE WHERE LABEL IN (WORD, 'other') AND STRING IS NOT NULL",
+			"SELECT NUMBER FROM TABLE WHERE (LABEL LIKE '_%' OR LABEL IS NULL) AND NUMBER > 0",
+		} {
+			statement := sqltest.Statement{Text: strings.NewReplacer(names...).Replace(text)}
+			want, got := sqltest.Run(t.Context(), snapshot, statement), sqltest.Run(t.Context(), snapshot, statement, pushing)
+			if err := sqltest.Differ(statement, want, got); err != nil || got.Err != nil || len(want.Rows) == 0 {
+				t.Errorf("%q: %s gave %v, %v; want %v, %v", word, text, got.Rows, got.Err, want.Rows, want.Err)
+			}
+		}
+	}
+}
+
+func TestPushedAggregatesTakeManyLongNames(t *testing.T) {
+	t.Parallel()
+	s, fields, sums := newSite(t, 1), []string{"on=1"}, []string{}
+	for i := range 130 {
+		name := fmt.Sprint(i, strings.Repeat(".", 240))
+		fields, sums = append(fields, name+"=1"), append(sums, `sum("`+name+`")`)
+	}
+	s.write("m " + strings.Join(fields, ",") + " 1")
+	snapshot, _ := s.openSource("", 0)
+	got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: "SELECT " + strings.Join(sums, " + ") + ` FROM m WHERE "on" > 0`}, pushing)
+	if fmt.Sprint(got.Rows) != "[[130]]" {
+		t.Errorf("got %v, %v", got.Rows, got.Err)
+	}
+}

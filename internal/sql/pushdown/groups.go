@@ -85,7 +85,7 @@ func (g *groups) requests() (all []request) {
 	}
 	for _, r := range each {
 		at := slices.IndexFunc(all, func(o request) bool {
-			return o.where == r.where && o.role == r.role && o.witness == r.witness && slices.Equal(o.functions, r.functions) && len(o.fields) < mostFields
+			return o.where == r.where && o.role == r.role && o.witness == r.witness && slices.Equal(o.functions, r.functions) && g.hasRoom(o.fields)
 		})
 		if at < 0 {
 			all = append(all, r)
@@ -96,8 +96,11 @@ func (g *groups) requests() (all []request) {
 	return all
 }
 
-// mostFields keeps the names of a request within a selector's limit.
-const mostFields = 128
+// hasRoom reports whether a request takes another field. That keeps its names within a selector's limit, even once they are escaped.
+func (g *groups) hasRoom(fields []int) bool {
+	const mostFields, mostNameBytes = 128, 8 << 10
+	return len(fields) < mostFields && len(strings.Join(g.namesOf(fields), "")) < mostNameBytes
+}
 
 func (g *groups) namesOf(columns []int) []string {
 	names := []string{}
