@@ -102,4 +102,11 @@ func TestTimesTextEqualsStrconv(t *testing.T) {
 			t.Fatalf("%d of %d: got %s", numbers, times, dst[:bytes])
 		}
 	}
+	for at, taken := range map[int64]int{math.MinInt64: 0, 1e18 - 1: 0, 1e18: TextLanes, math.MaxInt64: TextLanes} {
+		times := append(slices.Repeat([]int64{at}, 2*TextLanes-1), math.MinInt64)
+		dst, want := make([]byte, len(times)*TextBytes), strings.Repeat(strconv.FormatInt(at, 10)+",", taken)
+		if numbers, bytes := TimesText(dst, times); numbers != taken || string(dst[:bytes]) != want {
+			t.Errorf("%d of %d: got %s", numbers, times, dst[:bytes])
+		}
+	}
 }

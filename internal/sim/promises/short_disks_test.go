@@ -18,7 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
-// shortOfSpace is a cluster with no slice yet, and the holders of the first window of a span. The first two of those have no replica.
+// shortOfSpace is a cluster with no slice yet, and the holders of one window. The first two of those have no replica.
 type shortOfSpace struct {
 	*rig
 	window  int64
@@ -44,7 +44,6 @@ func withShortDisks(t *testing.T, size shape, main func(*shortOfSpace)) map[stri
 					}
 				}
 			}
-			s.window = cluster.SpanAround(s.window, cluster.SpanStep).First
 			main(s)
 		})
 	})
@@ -107,13 +106,13 @@ func TestARepairGoesRoundAShortHolderOfSixNodes(t *testing.T) {
 func TestAnInnerWindowOfSixNodesGoesRoundItsShortHolder(t *testing.T) {
 	t.Parallel()
 	withShortDisks(t, shape{nodes: 6, domains: 3}, func(s *shortOfSpace) {
-		s.window++
+		s.window = cluster.SpanAround(s.window, cluster.SpanStep).First + 1
 		fill(s.holders[0])
 		s.awaitCopies(s.seal(), cluster.Copies)
 	})
 }
 
-// Any stand-in would have the four windows before it too.
+// Any stand-in would have the next window too.
 func TestTheThirdCopyOfSixNodesWaitsForItsShortHolder(t *testing.T) {
 	t.Parallel()
 	withShortDisks(t, shape{nodes: 6}, func(s *shortOfSpace) {
