@@ -643,6 +643,7 @@ paths:
                 type: object
                 required: [alerts]
                 properties:
+                  until: {type: integer, format: int64, description: "Only if a group's leader did not answer: the list lacks what has happened since this time."}
                   alerts:
                     type: array
                     items:

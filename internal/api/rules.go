@@ -16,7 +16,7 @@ type Rules interface {
 	Apply(ctx context.Context, req *rule.Application) ([]rule.Applied, error)
 	List(ctx context.Context) ([]rule.Status, error)
 	Delete(ctx context.Context, name string) error
-	Alerts(ctx context.Context) ([]rule.Open, error)
+	Alerts(ctx context.Context) (*rule.Alerts, error)
 }
 
 // withRules holds back requests until the node runs.
@@ -30,8 +30,7 @@ func (s *server) withRules(serve func(context.Context, *response, *http.Request)
 }
 
 func (s *server) listAlerts(ctx context.Context, _ *response, _ *http.Request) (any, error) {
-	open, err := s.Rules.Alerts(ctx)
-	return map[string]any{"alerts": open}, err
+	return s.Rules.Alerts(ctx)
 }
 
 func (s *server) rules(ctx context.Context, w *response, r *http.Request) (any, error) {

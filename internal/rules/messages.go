@@ -25,6 +25,7 @@ type progress struct {
 	LagNanos      int64
 	Open          int
 	Alerts        []openAlert
+	Until         int64 // up to when an alert has been evaluated, or zero before its first round
 }
 
 type openAlert struct {

@@ -176,8 +176,8 @@ func (z *openAlert) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendString(o, z.State)
@@ -198,6 +198,7 @@ func (z *progress) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.Alerts[za0001].Fields[za0002])
 		}
 	}
+	o = msgp.AppendInt64(o, z.Until)
 	return
 }
 
@@ -318,6 +319,14 @@ func (z *progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Until, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -339,6 +348,7 @@ func (z *progress) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.Alerts[za0001].Fields[za0002])
 		}
 	}
+	s += msgp.Int64Size
 	return
 }
 

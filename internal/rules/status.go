@@ -53,6 +53,9 @@ func (s *Service) progressIn(w home.Watcher, watches []state.WatchSummary) (all 
 	now := s.Runtime.Wall()
 	for _, sum := range watches {
 		p := progress{Name: sum.Spec.Name, ID: sum.Spec.ID, State: rule.OK, Open: sum.Open, LagNanos: lagOf(&sum, now.UnixNano())}
+		if sum.Spec.Every == 0 && sum.Round > 0 {
+			p.Until = sum.Due
+		}
 		failure, unsent := s.group(w.Group).failures(p.Name)
 		if c := s.catalog.Load(); c != nil && c.named(p.Name) != nil {
 			failure = cmp.Or(c.obstacle(c.named(p.Name), now), failure)
@@ -204,32 +207,33 @@ func (s *Service) Problems(ctx context.Context) (problems []string) {
 }
 
 // Alerts returns those that are open on devices where the caller may read all that the rule does. It fails rather than leave any out.
-func (s *Service) Alerts(ctx context.Context) ([]rule.Open, error) {
+func (s *Service) Alerts(ctx context.Context) (*rule.Alerts, error) {
 	caller, err := access.From(ctx)
 	if err != nil {
 		return nil, err
 	}
-	all := []rule.Open{}
-	c, err := s.latestCatalog(ctx)
-	if err != nil { // it only tells which rules have just been deleted
-		c = new(catalog)
-	} else if !s.Control.Topology().HasRules {
+	all := &rule.Alerts{Open: []rule.Open{}}
+	brief, cancel := s.Runtime.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	_, err = s.readCatalog(brief)
+	if t := s.Control.Topology(); err == nil && !t.HasRules || !t.Has(cluster.Version7) {
 		return all, nil
 	}
-	if !s.Control.Topology().Has(cluster.Version7) {
-		return all, nil
-	}
+	c := cmp.Or(s.catalog.Load(), new(catalog)) // it only tells which rules have just been deleted
 	type found struct {
 		Name string
 		openAlert
 	}
 	var open []found
-	replies, _ := s.survey(ctx, true)
+	replies, led := s.survey(ctx, true)
 	for g, reply := range replies {
-		if reply == nil {
-			return nil, cluster.Errorf(cluster.Unavailable, "no replica of group %d answers, so its alerts are not known", g)
+		if reply == nil || !led[g] && !slices.ContainsFunc(reply.Rules, func(in progress) bool { return in.Until != 0 }) {
+			return nil, cluster.Errorf(cluster.Unavailable, "no replica of group %d that knows its alerts answers", g)
 		}
 		for _, in := range reply.Rules {
+			if !led[g] && in.Until != 0 {
+				all.Until = min(in.Until, cmp.Or(all.Until, in.Until))
+			}
 			for _, a := range in.Alerts {
 				if p := c.named(in.Name); (p == nil || !p.Deleted) && mayRead(caller, a) {
 					open = append(open, found{in.Name, a})
@@ -247,7 +251,7 @@ func (s *Service) Alerts(ctx context.Context) ([]rule.Open, error) {
 			fields = append(fields, series.Field(name))
 		}
 		slices.Sort(fields)
-		all = append(all, rule.Open{Rule: a.Name, Labels: labelsOf(a.Holding.Device), Since: a.Holding.Since, Fields: slices.Compact(fields)})
+		all.Open = append(all.Open, rule.Open{Rule: a.Name, Labels: labelsOf(a.Holding.Device), Since: a.Holding.Since, Fields: slices.Compact(fields)})
 	}
 	return all, nil
 }

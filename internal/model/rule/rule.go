@@ -132,6 +132,13 @@ type Status struct {
 	Open   int           `json:"open"` // alerts
 }
 
+// Alerts lists those that are open.
+type Alerts struct {
+	Open []Open `json:"alerts"`
+	// Until is set if some group's leader did not answer. The list then lacks what has happened since that time.
+	Until int64 `json:"until,omitempty"`
+}
+
 // Open is an alert that is open for a device.
 type Open struct {
 	Rule   string            `json:"rule"`

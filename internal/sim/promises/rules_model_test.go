@@ -229,17 +229,22 @@ func (r *rig) agreeWithModels(turbines int) error {
 	return errors.Join(all.of("plant_10s").differFrom(ten), all.of("plant_1m").differFrom(minute), all.of(rule.EpisodeMeasurement).differFrom(episodes))
 }
 
-// openAlerts returns when each began, by rule and turbine.
-func (r *rig) openAlerts(m *sim.Machine) (map[string]int64, error) {
-	var all []rule.Open
-	if err := r.on(m, 30*time.Second, func(ctx context.Context, n *node.Node) (err error) {
+func (r *rig) listAlerts(m *sim.Machine) (all *rule.Alerts, err error) {
+	err = r.on(m, 30*time.Second, func(ctx context.Context, n *node.Node) (err error) {
 		all, err = n.Rules.Alerts(ctx)
 		return err
-	}); err != nil {
+	})
+	return all, err
+}
+
+// openAlerts returns when each began, by rule and turbine.
+func (r *rig) openAlerts(m *sim.Machine) (map[string]int64, error) {
+	all, err := r.listAlerts(m)
+	if err != nil {
 		return nil, err
 	}
 	open := map[string]int64{}
-	for _, a := range all {
+	for _, a := range all.Open {
 		open[a.Rule+" "+a.Labels["turbine"]] = a.Since
 	}
 	return open, nil

@@ -208,6 +208,29 @@ func TestALatePointOfARareInputOpensAnAlert(t *testing.T) {
 	})
 }
 
+func TestANodeThatIsCutOffPassesNoOldAlertsForCurrentOnes(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		for i, lone := range r.Machines[:2] { // the first misses the rule itself
+			cutAt := r.wall()
+			isNear := func(t int64) bool { return cutAt-int64(10*time.Second) < t && t < cutAt+int64(time.Second) }
+			if lone.Isolate(); i == 0 {
+				r.Sleep(5 * time.Second)
+				r.applyRules(hotRule)
+			}
+			r.put("a", i, r.wall(), 0, 9)
+			r.Sleep(time.Minute)
+			if all, err := r.listAlerts(r.Machines[2]); err != nil || len(all.Open) != i+1 || all.Until != 0 {
+				r.World.Failf("the others list %+v, %v", all, err)
+			}
+			if all, err := r.listAlerts(lone); (err != nil) != (i == 0) || err == nil && (len(all.Open) != i || !isNear(all.Until)) {
+				r.World.Failf("a node that was cut off at %d lists %+v, %v", cutAt, all, err)
+			}
+			r.Network.Heal()
+			r.Sleep(30 * time.Second)
+		}
+	})
+}
+
 func TestAnOutageClosesNoAlertAndMakesNothingSilent(t *testing.T) {
 	withRulesOnThree(t, func(r *rig) {
 		last := r.wall() - int64(time.Hour)
