@@ -115,12 +115,19 @@ func termsOf(text string) string {
 	return strings.Join(terms, ",")
 }
 
-// implies reports whether the selector's lists of values show that another picks all its series.
+// implies reports whether another selector surely picks all its series.
 func (sel Selector) implies(other Selector) bool {
-	return !slices.ContainsFunc(other, func(m Matcher) bool { return !sel.lists(&m, true) })
+	return !slices.ContainsFunc(other, func(m Matcher) bool { return !sel.lists(&m, true) && !slices.ContainsFunc(sel, m.equals) })
 }
 
-// excludes reports whether they show that it picks none.
+func (m *Matcher) equals(other Matcher) bool {
+	if a, b := m.compiled, other.compiled; a != nil || b != nil {
+		return m.Label == other.Label && a != nil && b != nil && a.text == b.text && a.negated == b.negated
+	}
+	return m.Label == other.Label && slices.Equal(m.OneOf, other.OneOf) && slices.Equal(m.noneOf, other.noneOf)
+}
+
+// excludes reports whether the selector's lists of values show that another picks none of its series.
 func (sel Selector) excludes(other Selector) bool {
 	return slices.ContainsFunc(other, func(m Matcher) bool { return sel.lists(&m, false) })
 }

@@ -61,3 +61,19 @@ func TestNarrowingKeepsAReplacementCharacter(t *testing.T) {
 		t.Errorf("got %q and %v, want %q", got, err, want)
 	}
 }
+
+func TestASetCoversWhatRepeatsItsMatchers(t *testing.T) {
+	set, err := NewSet([]string{`{site=~"north-.*",owner!=""}`})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for text, want := range map[string]bool{
+		`power{owner!="",site=~"north-.*"}`: true, `{site=~"north-.*",owner="a"}`: true,
+		`{site=~"north-.*"}`: false, `{site!~"north-.*",owner!=""}`: false, `{site=~"north.*",owner!=""}`: false,
+		`{site=~"north-.*",owner!="a"}`: false, `{site=~"north-.*",owner=""}`: false, `{farm=~"north-.*",owner!=""}`: false,
+	} {
+		if got := set.Covers([]string{text}); got != want {
+			t.Errorf("%s: got %v", text, got)
+		}
+	}
+}
