@@ -53,10 +53,17 @@ We then guessed that the end of a window caused that p99, and spread the work. T
 With ten-minute windows, before the spreading, rules took the nodes from 0.46 to 0.78 cores and from 1,060 to 2,340 MiB, first pass included. The slowest of 190 alerts reached Alertmanager 4.1 s late, and statistics lagged by at most 25 s.
 With the spreading they lag by up to 45 s. Most of that memory should be the new series, in three replicas. The targets of a fifth more CPU and a tenth on the p99 are missed here, though these dashboards are far cheaper than the target's.
 
+Beside VictoriaMetrics 1.79 and vmalert, which keep one copy, with windows of a minute and no dashboards. The runs took turns on a busy machine, and the first of each was before the spreading.
+
+| | Cores that rules added | MiB that they added | The slowest alert, s |
+|---|---|---|---|
+| Shardline, three copies | 0.21, 0.21, 0.37 | 856, 854, 849 | 3.9, 3.8, 3.7 |
+| VictoriaMetrics and vmalert | 0.69, 0.67, 0.64 | 827, 809, 776 | 12.3, 10.4, 13.9 |
+
 ## What the simulation found
 
 - A late point could shorten a closed episode below `for`, and its stored start stayed.
-- We had guessed that a taker which evaluates a device's whole history needs nothing from the giver. It cannot see what was deleted, nor that Alertmanager has an alert open. In 40 seeds of transfers, 17 failed. Hence the hand-over.
+- We had guessed that a taker which evaluates a device's whole history needs nothing from the giver. It cannot see what was deleted, nor that Alertmanager has an alert open. In 37 seeds of transfers, 17 failed. Hence the hand-over.
 - Clocks that jumped ahead and came back left an episode's end in the future, and once sent Alertmanager an end seven years ahead.
 - In one seed of splits an alert stayed open in Alertmanager. A deposed leader's resend would do that, so notices now have the writes' lease, and a new leader repeats each end for 15 s.
 
