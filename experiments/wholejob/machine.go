@@ -204,6 +204,9 @@ func (m *Machine) backgroundWork(ctx context.Context) error {
 	if err == nil && status.UnfinishedBytes+status.UnsummedFiles+status.Moving > 0 {
 		return fmt.Errorf("%d MB lack tiers, %d files lack levels, and %d are moving", status.UnfinishedBytes/1e6, status.UnsummedFiles, status.Moving)
 	}
+	if err == nil && status.Placement.Transferring {
+		return errors.New("devices are moving")
+	}
 	return err
 }
 
