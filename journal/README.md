@@ -158,7 +158,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [placement-by-weight](placement-by-weight.md) | Keep the hashes, and even out the disks by exceptions |
 | [stranded-slices](stranded-slices.md) | A move keeps its copies until it is logged, and a stray copy is found again |
 | [popular-series](popular-series.md) | Gateways keep copies of popular runs, and what scale-out on virtual machines can show |
-| [helpers](helpers.md) | Idle nodes sample a popular farm from pages that they read at its holders |
+| [helpers](helpers.md) | Why idle nodes do not sample a popular farm: sending a page costs nearly as much as sampling it |
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
 | [messages-at-scale](messages-at-scale.md) | The least calls that a dashboard needs on 1,000 small nodes, and what closed part of the gap |
 | [large-clusters](large-clusters.md) | What kept 1,000 nodes down after an outage, and what still does |

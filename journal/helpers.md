@@ -1,6 +1,7 @@
 # Helpers for a popular farm
 
-**Stands.** In a rush, other nodes sample a cell's series from pages that they read at its holders. [placement.md](../docs/internals/placement.md#cells) has the rule.
+**Taken out before any release.** In a rush, other nodes sampled a cell's series from pages that they read at its holders. That won on one host, and [lost at full size](#why-it-was-taken-out).
+A series is sampled by its holders, or by a gateway that has a copy. So a farm's burst still queues in its own cell.
 
 ## The problem
 
@@ -14,9 +15,9 @@ A gateway's [copies](popular-series.md) pay only after hundreds of long charts, 
 | Standing copies in idle cells | Not built. They need yesterday's peaks, five times the farm's disk to use 18 nodes, and holders of two kinds in repair, removal and backups. Helpers with warm caches are the most that they could give |
 | Each gateway reads the pages itself | Best in the simulation, where bytes are free. On real nodes it moved six times the bytes, and was no better than no help |
 | One helper for each 16 series, only while the holders have a queue | The holders stay full, as their queue is what sheds the work |
-| **The same, for 10 s after a queue, with the gateway as the helper of short series** | Chosen |
+| **The same, for 10 s after a queue, with the gateway as the helper of short series** | Built, and taken out |
 
-The losers are in `experiments/lost/helpers-by-queue.patch`, which applies to `982f786a` and then needs `make generate`.
+The last is in `experiments/lost/helpers.patch`. The others are in `helpers-by-queue.patch` beside it, which applies to `982f786a` and then needs `make generate`.
 
 **The simulation** has 18 nodes of two cores, one farm in two spans, and bursts of 5 s. Each cell is the p99 in ms and the busiest node over the mean, for one seed. Each row from the third on adds to the one above.
 
@@ -55,18 +56,47 @@ At 1,400 the helpers' two cores were full too. In one pair of 5 s bursts of 450,
 - **That a queue is reason enough.** With both cells flooded, 57% of the answered boards went to helpers, which only makes them dearer. A group must now be popular too, and 0 to 10% do.
 - **That the share of the last 32 charts would do.** It takes a gateway 0.6 s to see, and boards were refused meanwhile. A streak of two lets 20% of a flood through, so it is three.
 - **That the idlest holder shows the queue.** A gateway has seldom heard from all three, and takes the others for idle.
+- **That a page moves once.** It does only if the farm fits in the helpers' caches, as it did in both rigs above. Their bytes also crossed no link.
 
-## How it works in 0.7.0
+## Why it was taken out
 
-### The rules of a rush
+The [large target](where-the-time-goes.md) ran once without helpers, at `e0dee513`, and once with them, at `76c7f6a3`.
 
-A burst of dashboards is over long before devices could move. So while a cell is in a **rush**, gateways send its series to **helpers**: any nodes of its own cell and the next three. A helper samples all of a series' sealed runs as one piece. It reads the pages that it needs from the holders, and caches them like its own.
+| Healthy | p99, ms | Refused | To peers, GB/s | Cores of nodes; of tunnels | Busiest node |
+|---|---|---|---|---|---|
+| No help | 5,000 | 0.6% | 0.50 | 53; 13 | 1.86 |
+| Helpers | 5,200 | 3.0% | 1.75 | 62; 20 | 1.54 |
 
-| Question | Rule |
+Not all of that is the helpers' doing. The builds differ in much else, and a move of devices stalled another cell in the second run. Of 58 logged charts of over 3 s in that burst, 31 had their longest call there.
+The profiles show the cost more surely. 25,000 series a second were helped, with 50 KB of pages each. We split the tunnels' extra cores evenly between the two ends.
+
+| Cores' time | For a byte, ns | For a series, ms |
+|---|---|---|
+| A holder reads and samples it | 6.3 | 0.32 |
+| **A holder reads and sends it** | 4.9 | 0.24 |
+| A helper fetches it, before sampling | 6.6 | 0.33 |
+
+So a holder saves a quarter at best, and the cluster does nearly three times the work. Summaries have made sampling about as cheap as sending its input.
+Page reads took no turn among the holders' charts, a long series always had the same helper, and helpers did cache what they read. But a node read 250 MB/s through a cache of 512 MiB, so an unused page stayed about 2 s.
+A helped series took 56 to 58 KB in the healthy burst, and still 42 to 61 two bursts later.
+
+**The simulation** shows the same once bytes cost cores in those proportions. Its links are still free. We tried the rule that a holder spends at most a share of its cores on sending pages, and that a gateway which is refused pauses its helping.
+Each cell is the p99 in ms and the boards refused, over three seeds, in a burst of 5 s.
+
+| | No cache: 140 boards a second | 260 | All 6 MB of pages stay cached: 140 | 260 |
+|---|---|---|---|---|
+| **No help** | 694 to 1,046; 12 to 116 | 1,401 to 1,624; 653 to 717 | 999; 98 (one seed) | 1,667; 720 (one seed) |
+| Helpers | 2,368 to 2,785; 133 to 176 | 2,793 to 3,387; 670 to 770, and one seed got `unavailable` | 294 to 339; 0 | 526 to 790; 0 |
+| 10% of the cores, and a pause of 1 s | 1,444 to 1,511; 70 to 163 | 1,763 to 2,233; 708 to 737 | 294 to 339; 0 | 526 to 1,114; 0 to 24 |
+| 2%, and 10 s | 769 to 1,969; 66 to 120 | 1,919 to 2,117; 665 to 737 | 801 to 894; 20 to 60 | 1,392 to 1,934; 562 to 676 |
+
+A share that can fill the helpers' caches within a burst loses where they keep nothing. A smaller one gives up the gain, and still loses a little.
+`experiments/lost/helpers-on-a-budget.patch` has this trial. It applies to `6729c8a9`; run `TestExp` with `PB=154`, `RATE`, the seed in `S`, `COLD=1` for no cache, and `MODE` as `none`, `cur` or `budget`.
+
+| Not built | Why |
 |---|---|
-| When does a rush begin? | A gateway finds a queue of 20 ms, and twice its own, at the holders of a popular group. That is one with three of its charts in a row, or whose trio or cell has 1.6 times its share of the last 32 |
-| When does it end? | 10 s after the last such queue, or once the group is no longer popular |
-| Which helper? | All gateways take the same for each 16 series, so a page moves once. A gateway helps itself with short series, and those of which it has [copies](../docs/internals/queries.md#copies-of-popular-runs) |
-| What if it fails? | The series goes back to its holders. So it does if the pages would take the chart near its budget |
+| Helping only while the holders serve from memory | It would be off at the large target. Elsewhere the first burst must still move the farm's pages, which lost on one host too |
+| Helping only series whose sampling costs far more than their bytes | We have not counted how many there are. On average it costs 1.3 times as much |
+| Standing copies on idle cells' disks | They move the bytes before the burst, so they are what could work. They are a new kind of holder, as above |
 
-Charts on the grid, refreshes, aggregates and offloaded slices get no helpers. `shardline_query_series_helped_total` and `shardline_slice_helper_read_bytes_total` show their work.
+`TestABurstOnAFarmThatNoCacheHoldsMovesNoPages` keeps the lesson. With helpers a board moved 389 KB in its burst, and 33 KB in the calm.

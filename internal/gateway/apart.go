@@ -29,8 +29,6 @@ func (q *query) mayWait() time.Duration {
 func (q *query) keptFromCopies() int64 {
 	least := min(max(q.cost.Bytes, chart.BudgetBytes/32), chart.BudgetBytes/16)
 	switch {
-	case q.helped:
-		return keptFromHelpers + q.owed
 	case q.mayWait() == 0:
 		return least
 	case q.owed > 0:

@@ -79,7 +79,6 @@ type Gateway struct {
 	peers               *liveness.Table
 	labels              *labels.Directory
 	costs               *costs
-	rushes              rushes
 	tabs                tabs
 	limiter, farLimiter *limiter.Limiter
 	queries             atomic.Int64                    // open at this gateway
@@ -170,7 +169,6 @@ type query struct {
 	repeatable bool // serve runs it, and can start it again. Only such a query has a budget for what it moves
 	// sealsUnfit says that its plan had no room for the runs of seals after the snapshot.
 	sealsUnfit bool
-	helped     bool // some series has gone to a helper
 	// fetchSealed has points that were sealed after the snapshot planned as unsealed ones.
 	fetchSealed bool
 }

@@ -150,7 +150,7 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 		}
 		t := wire.WorkTask{
 			Group: g.index, ID: p.ID, First: pc.first, Last: pc.last, Runs: len(pc.runs), AtHome: pc.atHome,
-			Work: step.Work, Bytes: step.Bytes, Question: step.Question, Holes: pc.holes, Stored: step.Stored, Helps: p.isHelped(pc),
+			Work: step.Work, Bytes: step.Bytes, Question: step.Question, Holes: pc.holes, Stored: step.Stored,
 		}
 		if !pc.atHome {
 			t.Loose = pc.loose
@@ -170,7 +170,7 @@ func (s *steps) accept(task int32, data []byte) error {
 func (s *steps) withdraw(task int32) bool {
 	p, step := s.owners[task].plan, &s.round.Steps[task]
 	p.plain = p.plain || step.Stored
-	p.resplit = p.resplit || p.aged || step.Stored || s.takeBack(task) || len(p.pieces[step.Piece].segments) > 1
+	p.resplit = p.resplit || p.aged || step.Stored || len(p.pieces[step.Piece].segments) > 1
 	if !p.resplit {
 		s.q.askHolders(s.ctx)
 	}

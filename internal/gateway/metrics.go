@@ -13,7 +13,6 @@ type metrics struct {
 	waits                    *prometheus.HistogramVec
 	failures, hedges         *prometheus.CounterVec
 	requests, replans, moved prometheus.Counter
-	helped                   *prometheus.CounterVec
 
 	fromLevels, fromBoth, fromSlices, drawn prometheus.Counter
 }
@@ -39,7 +38,6 @@ func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
 		}, []string{"class"}),
 		failures: with.NewCounterVec(counter("failures", "Queries that were refused, failed or were abandoned, by code."), []string{"code"}),
 		hedges:   with.NewCounterVec(counter("hedges", "Requests whose work was sent to other copies, by cause."), []string{"cause"}),
-		helped:   with.NewCounterVec(counter("series_helped", "Series that were sent to a node of another cell, and those of them that were taken back."), []string{"event"}),
 		requests: with.NewCounter(counter("node_requests", "Requests to nodes, for the queries that were answered.")),
 		replans:  with.NewCounter(counter("replans", "Times that the queries that were answered had to plan again, as after a seal or a move.")),
 		moved:    with.NewCounter(counter("moved_bytes", "Bytes moved between nodes, for the queries that were answered.")),

@@ -18,8 +18,6 @@ type groupPlan struct {
 	wire.GroupPlan
 	at          wire.GroupAt
 	replicas    *scatter.Sites
-	helpers     []cluster.NodeID // nil until one is wanted
-	calm        bool             // its series want none
 	headsWanted bool
 	sketched    bool            // see chooseSketches
 	drawn       []*stitch.Drawn // the lines of the series that have one, in order
@@ -36,12 +34,11 @@ type plan struct {
 	group   *groupPlan
 	held    *heldPlan // if it is being refreshed
 	pieces  []piece
-	helper  cluster.NodeID // of these pieces, or zero
-	splits  int            // how often it has been split into pieces
-	resplit bool           // a piece has no node left, but its segments may
-	aged    bool           // its data may have moved since, so a piece with no node left is given up at once
-	plain   bool           // no replica could be asked for its levels
-	stored  piece          // the runs whose levels a Leveled reads
+	splits  int   // how often it has been split into pieces
+	resplit bool  // a piece has no node left, but its segments may
+	aged    bool  // its data may have moved since, so a piece with no node left is given up at once
+	plain   bool  // no replica could be asked for its levels
+	stored  piece // the runs whose levels a Leveled reads
 	jobs    []stitch.Job
 	active  []stitch.Job     // those that may have more to ask
 	lists   [2][2]stitch.Job // hold those two
@@ -98,9 +95,7 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 				at.Key = q.remoteKey(p, s)
 			}
 		}
-		if p.helper != 0 && s.Runs > 0 && !s.AtHome {
-			at = p.helperSites()
-		} else if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.NearNodes(), q.gw.cfg.Net.Self())) {
+		if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.NearNodes(), q.gw.cfg.Net.Self())) {
 			at = q.withSelf(at)
 		}
 		if n := len(p.pieces); n == 0 || !merge || p.startsEnd(i) || !q.absorb(&p.pieces[n-1].Sites, at) {

@@ -154,9 +154,6 @@ func (w *workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.C
 					return q.overdrawn()
 				}
 				if err := reply.Results[k].Err; err != nil {
-					if s, ok := w.exchange.(*steps); ok && s.takeBack(tasks[k]) {
-						return nil
-					}
 					if err.Code == cluster.Unavailable || err.Code == cluster.Overloaded {
 						w.fates[tasks[k]].denied = w.fates[tasks[k]].denied || denied
 						return scatter.Refuse(err)

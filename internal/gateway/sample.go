@@ -99,13 +99,9 @@ func (s *sampler) start(p *plan) {
 		return
 	}
 	q := s.q
-	s.here, p.helper = s.here[:0], 0
+	s.here = s.here[:0]
 	if p.splits == 0 && !p.replanned && p.held == nil && !p.hasLevels() {
 		s.here = q.visit(s.here, &s.pins, p)
-		if p.helper = q.helperFor(p, s.here); p.helper != 0 {
-			q.helped = true
-			q.gw.metrics.helped.WithLabelValues("sent").Inc()
-		}
 	}
 	q.splitPieces(p, p.splits < mergedSplits, s.here)
 	s.shapes = p.shapes(s.shapes[:0])
@@ -130,8 +126,8 @@ func (s *sampler) start(p *plan) {
 	for i := range p.pieces {
 		pc := &p.pieces[i]
 		pc.Weight = wire.WorkTime(int64(job.Work(i)))
-		if pc.Nodes[0] == q.gw.cfg.Net.Self() || p.isHelped(pc) {
-			q.nodes.Assign(pc.Nodes[0], pc.Weight) // for withSelf and helperFor
+		if pc.Nodes[0] == q.gw.cfg.Net.Self() {
+			q.nodes.Assign(pc.Nodes[0], pc.Weight) // for withSelf
 		}
 	}
 	p.jobs = append(p.lists[0][:0], job)

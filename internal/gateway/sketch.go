@@ -47,13 +47,9 @@ func (q *query) marginPoints(p *wire.SeriesPlan) int64 {
 	if len(p.Segments) <= 1 || slices.ContainsFunc(p.Segments, func(s wire.Segment) bool { return s.Stored }) {
 		return 0
 	}
-	return q.spec.MarginPoints(likelyPoints(p))
-}
-
-// likelyPoints guesses how many of a series' points lie in the chart's range.
-func likelyPoints(p *wire.SeriesPlan) (likely int64) {
+	var likely int64
 	for i := range p.Segments {
 		likely += p.Segments[i].Count - p.Segments[i].Excess
 	}
-	return likely
+	return q.spec.MarginPoints(likely)
 }

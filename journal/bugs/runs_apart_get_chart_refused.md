@@ -21,7 +21,7 @@ Neither ends the bug. In a drain, a slice that is sealed during the move goes st
 |---|---|
 | Listing both sets of holders for the old slices | They cannot gain holders that they cannot be copied to, and that is the move that cannot end |
 | Sealing to old holders that are draining or full | A removal relies on no new job being given a draining node |
-| Reading the other run by pages, as [helpers](../helpers.md) do | No summary holds for runs that overlap, so those are all of its pages |
+| Reading the other run by pages, as [helpers](../helpers.md) did | No summary holds for runs that overlap, so those are all of its pages |
 | Sampling overlapping runs where they lie | It is the one fix for any layout, and a new protocol for charts and folds. The holders would exchange only times, to rank their points, and each send its buckets' sums and hulls |
 
 **Tests.** `TestTheSlicesOfAWindowMoveAsOne`, `TestASliceThatIsSealedWhileItsWindowMovesJoinsIt` and `TestNoMovePartsTheSlicesOfAWindow` pass. `TestASliceThatIsSealedDuringAMoveLiesWithItsWindow` is expected to fail.

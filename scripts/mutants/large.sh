@@ -9,8 +9,5 @@ mutant large-rebuilds replication/placement/rebuilds.go 'if r.Busy[leader] || r.
 mutant large-newcomer gateway/moved.go 'len(g.Leaving) == 0 ||' 'true ||' ./internal/sim/overload -run RebuildOfALostZone
 mutant large-dead-node net/liveness/table.go 'missed || dead ||' 'missed || dead && false ||' ./internal/sim/overload -run RebuildOfALostZone
 mutant large-gives-way replication/consensus/steer.go 'r.burstUntil = now + burstGap' 'r.burstUntil = 0' ./internal/sim/overload -run GiveWayToAFlood
-mutant large-helpers gateway/helpers.go 'if g.calm || g.Late' 'if true || g.Late' ./internal/sim/overload -run OtherCellsHelp
-mutant large-popular gateway/rushes.go 'leastStreak, streakFor = 3' 'leastStreak, streakFor = 1' ./internal/sim/overload -run FewBoardsAreHelped
-mutant large-take-back gateway/jobs.go ' || s.takeBack(task)' '' ./internal/sim/overload -run HelpersChangeNoAnswer
 mutant large-outer-window replication/placement/shortage.go 'span.First < window && window < span.Last()' 'span.First < window' ./internal/replication/placement -run NoStandInHolds
 mutant large-span-fills-disk replication/placement/regroup.go '2*float64(len(byGroup))/float64(len(activeNodes(t)))' '4.0' ./internal/replication/placement -run AThousandDisks

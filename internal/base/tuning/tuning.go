@@ -51,10 +51,6 @@ const (
 	DialCost = 10 * time.Millisecond
 	// MoveCost is how much idler than the gateway it must be, as moving a result costs a good part of making it.
 	MoveCost = 7 * time.Millisecond
-	// HelpAfter is the queue at all holders of a farm from which other nodes help them, at first with cold caches.
-	HelpAfter = 20 * time.Millisecond
-	// HelpFor is how long they go on once that queue has gone. Each return to the holders costs a new queue.
-	HelpFor = 10 * time.Second
 	// CacheCost is what it is worth to read a series where it is cached, and not from another node's disk. That is while
 	// disks have long queues. With none it is LeastCacheCost.
 	CacheCost, LeastCacheCost = 200 * time.Millisecond, 30 * time.Millisecond

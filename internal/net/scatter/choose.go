@@ -151,12 +151,6 @@ func (s *Session) Price(id cluster.NodeID) time.Duration {
 	}
 }
 
-// CoreWait returns how long new work would wait for a node's cores.
-func (s *Session) CoreWait(id cluster.NodeID) time.Duration {
-	v := s.view(id)
-	return v.Wait - v.DiskWait
-}
-
 // spreadCost returns how much waiting one more call must save. Queues differ by more where all are long, and load must not
 // make requests dearer.
 func (s *Session) spreadCost() time.Duration { return tuning.SpreadCost + s.backlog/4 }

@@ -237,7 +237,6 @@ type WorkTask struct {
 	Question    []byte `msg:",zerocopy"`
 	Holes       manifest.Holes
 	Stored      bool // it reads the runs' side files, at a home replica
-	Helps       bool // it reads the pages of others' slices from their holders; from Version7 on
 }
 
 var CopyMethod = rpc.NewMethod[CopyRequest, CopyReply]("query.Copy")

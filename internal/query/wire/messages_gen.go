@@ -2636,8 +2636,8 @@ func (z *WorkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WorkTask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt(o, z.Group)
 	o = msgp.AppendUint32(o, z.ID)
 	o = msgp.AppendInt64(o, z.First)
@@ -2654,7 +2654,6 @@ func (z *WorkTask) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Stored)
-	o = msgp.AppendBool(o, z.Helps)
 	return
 }
 
@@ -2763,14 +2762,6 @@ func (z *WorkTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Helps, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Helps")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2785,7 +2776,7 @@ func (z *WorkTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WorkTask) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Loose) + msgp.BytesPrefixSize + len(z.Question) + z.Holes.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Loose) + msgp.BytesPrefixSize + len(z.Question) + z.Holes.Msgsize() + msgp.BoolSize
 	return
 }
 

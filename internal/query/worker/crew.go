@@ -99,8 +99,7 @@ type shift struct {
 	call  *workCall
 	ctx   context.Context
 	chunk *chunk
-	far   bool // it reads offloaded slices, or helps
-	helps bool
+	far   bool          // it reads offloaded slices
 	task  int           // the one at work
 	next  int           // the first that has not been tried
 	began time.Duration // this try
@@ -125,9 +124,6 @@ func (s *shift) Park(wait func() error) error {
 	s.call.crew.relieve(s.ctx, s.chunk, s.next, most)
 	return s.core.park(s.ctx, wait)
 }
-
-// Helps implements holder.Helper.
-func (s *shift) Helps() bool { return s.helps }
 
 func (s *shift) Batch() *paged.Batch { return &s.batch }
 

@@ -184,8 +184,7 @@ func (call *workCall) answer(ctx context.Context, c *chunk) error {
 	defer sourcesPool.Put(src)
 	call.findSources(ctx, c, src)
 	sh := &shift{call: call, ctx: ctx, chunk: c, task: c.from, next: c.from, core: core{turn: call.turn, late: time.Duration(call.crew.shifts.Add(1))}}
-	sh.helps = slices.ContainsFunc(call.Tasks[c.from:c.to], func(t wire.WorkTask) bool { return t.Helps })
-	sh.far = sh.helps || slices.ContainsFunc(src.refs, func(ref cluster.FileRef) bool { return ref.Offloaded() })
+	sh.far = slices.ContainsFunc(src.refs, func(ref cluster.FileRef) bool { return ref.Offloaded() })
 	sh.batch.Begin(ctx, sh)
 	defer sh.batch.End()
 	// Files are opened before a core is taken, as they may have to be fetched.
@@ -212,7 +211,7 @@ func (call *workCall) findSources(ctx context.Context, c *chunk, src *sources) {
 			var kept *cache.Copy
 			if call.drawing != nil {
 				kept = call.drawing.copies[call.runsAt[i]+n]
-			} else if ref := &call.Files[file]; ref.Offloaded() || call.Tasks[i].Helps { // any node can read it
+			} else if ref := &call.Files[file]; ref.Offloaded() { // any node can read it
 				kept = call.worker.cfg.Caches.Runs.Find(ref, call.Tasks[i].ID)
 			} else {
 				kept = call.worker.copyOf(ctx, ref, call.Tasks[i].ID, longestCopyOf(ref))

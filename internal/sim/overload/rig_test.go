@@ -36,7 +36,6 @@ type rig struct {
 	blockedUntil map[[2]cluster.NodeID]time.Duration
 	serving      time.Duration // what HTTP takes of a core for each request
 	token        string        // see useNamedToken
-	readsAnswers bool          // they are then JSON, and in outcome.text
 }
 
 type server struct {
@@ -97,7 +96,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	}
 	guard := api.NewGuard(api.Tokens{}, nil)
 	r.running[p] = &server{n, api.New(api.Config{
-		Backend: api.Backend{Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return len(r.topology.Groups) }},
+		Backend: api.Backend{Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Groups: func() int { return len(r.topology.Groups) }},
 		Runtime: p, Turns: n.Turns, MemoryBytes: shares.Writes, Guard: guard,
 	}), guard, metrics}
 	if r.token != "" {
@@ -138,14 +137,12 @@ func (r *rig) start(req request, done func(outcome)) {
 	p.Go(func() {
 		in, out, began := httptest.NewRequest(http.MethodPost, "http://localhost"+req.path, strings.NewReader(req.body)), httptest.NewRecorder(), w.Now()
 		in.Header.Set("X-Shardline-Client", req.client)
-		if !r.readsAnswers {
-			in.Header.Set("Accept", arrowio.ContentType)
-		}
+		in.Header.Set("Accept", arrowio.ContentType)
 		in.Header.Set("Authorization", "Bearer "+r.token)
 		p.Spend(r.serving)
 		r.running[p].ServeHTTP(out, in)
 		o := outcome{status: out.Code, took: w.Now() - began, over: w.Now()}
-		if o.status >= 300 || r.readsAnswers {
+		if o.status >= 300 {
 			o.text = out.Body.String()
 			o.retryAfter, _ = time.ParseDuration(out.Header().Get("Retry-After") + "s")
 		}

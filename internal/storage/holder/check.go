@@ -118,7 +118,6 @@ func (s *Store) suspect(refs []cluster.FileRef) {
 		s.cfg.Runtime.Go(func() {
 			defer release()
 			s.mu.Lock()
-			s.remotes.Remove(nameAtHolders(&ref))
 			c := s.copies[ref.ID]
 			if c != nil {
 				c.uncache()

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple chunkRequest pagesRequest pullRequest Question checkRequest checkReply
+//msgp:vartuple chunkRequest pullRequest Question checkRequest checkReply
 //msgp:vartuple findRequest findReply pointsReply ranksReply timesAtReply mergeReply stringsReply
 //msgp:replace space.Use with:uint8
 //msgp:replace cluster.NodeID with:uint32
@@ -18,9 +18,6 @@ import (
 
 // chunkMethod takes a chunkRequest and returns the bare bytes.
 const chunkMethod = "holder.Chunk"
-
-// pagesMethod takes a pagesRequest and returns the bare bytes, from Version7 on.
-const pagesMethod = "holder.Pages"
 
 var (
 	pullMethod    = rpc.NewMethod[pullRequest, rpc.Empty]("holder.Pull")
@@ -36,13 +33,6 @@ var (
 
 type chunkRequest struct {
 	ID            cluster.FileID
-	Offset, Bytes int64
-}
-
-type pagesRequest struct {
-	ID            cluster.FileID
-	Size          int64
-	Checksum      uint64
 	Offset, Bytes int64
 }
 

@@ -9,12 +9,11 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// mostRemotes is how many slices that lie elsewhere keep their directories and pages in memory.
+// mostRemotes is how many offloaded slices keep their directories and pages in memory.
 const mostRemotes = 16 << 10
 
 type remoteName struct {
 	cluster.Object
-	id       cluster.FileID // in place of that, for a slice that is read at its holders
 	checksum uint64
 }
 
@@ -25,15 +24,10 @@ func newRemotes() *simplelru.LRU[remoteName, *cached] {
 
 // retainRemote is retain for a slice that is read from its store. The caller has s.mu.
 func (s *Store) retainRemote(ref *cluster.FileRef) *cached {
-	return s.retainNamed(remoteName{Object: *ref.Object, checksum: ref.Checksum}, func() *cached {
-		return &cached{pages: s.pager.OpenRemote(ref.ID.String(), ref.Size, s.cfg.Remote.File(ref))}
-	})
-}
-
-func (s *Store) retainNamed(name remoteName, open func() *cached) *cached {
+	name := remoteName{*ref.Object, ref.Checksum}
 	c, known := s.remotes.Get(name)
 	if !known {
-		c = open()
+		c = &cached{pages: s.pager.OpenRemote(ref.ID.String(), ref.Size, s.cfg.Remote.File(ref))}
 		if !s.pager.Keeps() {
 			return c
 		}

@@ -19,7 +19,6 @@ import (
 type cached struct {
 	pages *paged.File
 	file  atomic.Pointer[slice.File] // with no source; nil until its footer has been read
-	from  *atHolders                 // if the pages come from those
 }
 
 // heldFile is one reader's use of a copy.
@@ -75,8 +74,6 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 		}
 		if held[i].cached == nil && refs[i].Offloaded() {
 			held[i].cached, held[i].remote = s.retainRemote(&refs[i]), true
-		} else if held[i].cached == nil && s.readsAtHolders(task, &refs[i]) {
-			held[i].cached, held[i].remote = s.retainAtHolders(&refs[i]), true
 		}
 	}
 	s.mu.Unlock()
@@ -97,9 +94,6 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 		}
 		if h.remote {
 			if err := h.openSlice(); err != nil {
-				if isDamage(err) {
-					s.suspect(refs[i : i+1])
-				}
 				return fmt.Errorf("open slice %v: %w", refs[i].ID, err)
 			}
 			continue

@@ -71,7 +71,6 @@ type Store struct {
 	scrubRate                    atomic.Int64 // bytes a second, in this pass
 
 	fetchedBytes prometheus.Counter
-	pageBytes    prometheus.Counter
 	damagedFiles prometheus.Counter
 	mergeCopies  *prometheus.CounterVec
 
@@ -162,7 +161,6 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.registerMetrics()
 	cfg.Net.Handle(chunkMethod, s.serveChunk)
-	cfg.Net.Handle(pagesMethod, s.servePages)
 	pullMethod.Handle(cfg.Net, s.servePull)
 	checkMethod.Handle(cfg.Net, s.serveCheck)
 	findMethod.Handle(cfg.Net, s.serveFind)
@@ -229,9 +227,6 @@ func (s *Store) registerMetrics() {
 	with := promauto.With(s.cfg.Metrics)
 	s.fetchedBytes = with.NewCounter(prometheus.CounterOpts{
 		Name: "shardline_slice_stored_bytes_total", Help: "Bytes of slice files written to this node's disk.",
-	})
-	s.pageBytes = with.NewCounter(prometheus.CounterOpts{
-		Name: "shardline_slice_helper_read_bytes_total", Help: "Bytes of others' slices that this node has read from their holders, to help their cell.",
 	})
 	s.damagedFiles = with.NewCounter(prometheus.CounterOpts{
 		Name: "shardline_slice_damaged_total", Help: "Slice files on this node that were found damaged.",

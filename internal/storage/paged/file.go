@@ -23,9 +23,7 @@ type File struct {
 	path   string
 	size   int
 	remote Remote // nil for a file on the disk
-	// atHolders says that remote is other nodes, and no store.
-	atHolders bool
-	users     atomic.Int32
+	users  atomic.Int32
 
 	mu    locks.Mutex[File]
 	index []indexed // ascending, and none overlap

@@ -122,11 +122,7 @@ func (p *Pager) load(t *trip) {
 		p.leave(t)
 		return
 	}
-	if q := &requests[0]; t.far && q.read.file.atHolders {
-		q.read.err = q.fetch(t.ctx)
-		p.leave(t)
-		return
-	} else if t.far {
+	if q := &requests[0]; t.far {
 		q.read.err = p.store.timed(p.rt, q.size, func() error { return q.fetch(t.ctx) })
 		p.leave(t)
 		return

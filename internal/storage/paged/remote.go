@@ -24,8 +24,6 @@ type Remote interface {
 const (
 	// StorePrice is slice.Source.Price for a remote file. journal/reading-a-store.md has the trials of others.
 	StorePrice = 128 << 10
-	// holderPrice is the same for a file on other nodes.
-	holderPrice = slice.DiskPrice
 	// remoteBlock is the unit in which a Remote fetches and checks its bytes.
 	remoteBlock = 16 << 10
 	// storeInFlight is a gigabyte a second at a usual latency.
@@ -59,13 +57,6 @@ func (p *Pager) OpenRemote(name string, size int64, remote Remote) *File {
 	return f
 }
 
-// OpenAtHolders is OpenRemote for a file on other nodes, where a read costs far less.
-func (p *Pager) OpenAtHolders(name string, size int64, remote Remote) *File {
-	f := p.OpenRemote(name, size, remote)
-	f.atHolders = true
-	return f
-}
-
 // far reports whether reading some pages takes a request to a store.
 func (f *File) far(s span) bool {
 	return f.remote != nil && !f.remote.Near(int64(s.from), int64(min(s.to, f.size)-s.from))
@@ -89,12 +80,7 @@ func (f *File) medium() int {
 
 var prices = [2]int{slice.DiskPrice, StorePrice}
 
-func (f *File) price() int {
-	if f.atHolders {
-		return holderPrice
-	}
-	return prices[f.medium()]
-}
+func (f *File) price() int { return prices[f.medium()] }
 
 // longest returns the size of read beyond which its price no longer matters.
 func (f *File) longest() int { return f.price() * (longestRead / leastCost) }

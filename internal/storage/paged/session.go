@@ -110,14 +110,9 @@ func (s *Session) View(f *File) View { return View{session: s, file: f} }
 
 // ReadSummary fills dst from an offset of a file that the caller has retained. The bytes are cached as a summary.
 func (s *Session) ReadSummary(f *File, dst []byte, offset int64) error {
-	return s.ReadAt(f, dst, offset, slice.Summary)
-}
-
-// ReadAt is ReadSummary for bytes of any kind.
-func (s *Session) ReadAt(f *File, dst []byte, offset int64, kind slice.Kind) error {
 	view := s.View(f)
 	for from, n := int(offset), 0; n < len(dst); {
-		b, err := view.Read(from+n, from+len(dst), 0, kind)
+		b, err := view.Read(from+n, from+len(dst), 0, slice.Summary)
 		if err != nil {
 			return err
 		}
