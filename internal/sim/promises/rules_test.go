@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -391,6 +392,44 @@ func TestARenameChangesNoFinalStatistic(t *testing.T) {
 			}
 			r.Must(r.hasPoints(`a_sum{turbine="P1"}`, sums)())
 		})
+	})
+}
+
+func TestARuleThatIsAppliedAgainFollowsTheDeletesThatItMissed(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		const file = `rules: [{name: hourly, store: {series: '{_measurement="plant"}', every: 1h, functions: sum, into: hourly}},
+  {name: hot, alert: {devices: '{_measurement="plant"}', when: a > 5, hold: 1m}}]`
+		at := sim.Epoch.Add(-2 * time.Hour).UnixNano()
+		for turbine := range 3 {
+			r.put("a", turbine, at, 0, 9)
+		}
+		applyFor := func(turbines string) {
+			scope := []string{`{turbine=~"` + turbines + `"}`}
+			caller, err := (&access.Grant{Name: "owner", Read: scope, Write: scope, Expires: time.Unix(0, r.wall()).Add(time.Minute)}).Caller()
+			r.Must(err)
+			r.surely(func(ctx context.Context, n *node.Node) error {
+				_, err := n.Rules.Apply(access.With(ctx, caller), &rule.Application{File: file})
+				return err
+			})
+		}
+		wantResults := func(turbine string, stored bool) {
+			sums, episodes := map[int64]float64{at: 9}, map[int64]float64{at: 1, at + int64(time.Minute): 0}
+			if !stored {
+				sums, episodes = nil, nil
+			}
+			r.Await(40*time.Second, r.hasPoints(`a_sum{turbine="`+turbine+`"}`, sums))
+			r.Await(10*time.Second, r.hasPoints(`hot{turbine="`+turbine+`"}`, episodes))
+		}
+		applyFor("P0|P1|P2")
+		wantResults("P0", true)
+		r.Await(2*time.Minute, r.rulesAre(r.Any(), rule.CannotEvaluate))
+		_, err := r.deleteVia(r.Any(), chart.Deletion{Selectors: []string{`a{turbine=~"P0|P2"}`}})
+		r.Must(err)
+		applyFor("P0|P1")
+		wantResults("P0", false)
+		r.Await(10*time.Second, r.rulesAre(r.Any(), rule.OK))
+		wantResults("P1", true)
+		wantResults("P2", true) // which the rule no longer reads
 	})
 }
 

@@ -156,7 +156,10 @@ func (e *Watch) apply(s *State, _ []byte) *Result {
 			if w != nil && spec.Every == 0 {
 				anew.Holdings, anew.Ended, anew.Given = w.listHoldings(), w.listEnded(), w.given
 			}
-			w = newWatch(&anew)
+			former := w
+			if w = newWatch(&anew); former != nil {
+				s.inheritMarks(w, former)
+			}
 		}
 		all = append(all, w)
 	}

@@ -132,6 +132,24 @@ func (s *State) addHistory(w *watch, d *device, horizon int64) {
 	}
 }
 
+// inheritMarks is for a rule that begins anew, since its history cannot show where points have been deleted.
+func (s *State) inheritMarks(w, former *watch) {
+	if w.spec.Every != former.spec.Every || w.spec.Silence || former.spec.Silence {
+		return
+	}
+	w.given = former.given
+	for _, marks := range former.allMarks() {
+		for _, m := range marks.List() {
+			if w.spec.Every == 0 { // the deleted value held on
+				m.Span.To = max(m.Span.To, former.horizon)
+			}
+			if d := s.index.devices[m.Device]; d != nil && w.readsFrom(d) {
+				w.backlog.Add(m.Device, m.Span)
+			}
+		}
+	}
+}
+
 // isMarked keeps a device's series in the index, since only their names lead to their results.
 func (s *State) isMarked(d *device) bool {
 	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.earliestMark(d.key) < math.MaxInt64 })
