@@ -267,7 +267,7 @@ func Open(cfg Config) (*Node, error) {
 	}, n.countDiffering)
 	n.Sides, err = sides.Open(sides.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SideDir), Log: cfg.Log, Metrics: cfg.Metrics, Topology: n.Control.Topology,
-		Home: n.Home, Slices: n.Store, Pager: n.Store.Pager(), Disk: disk, Peers: peers, Background: n.Background, Rule: cfg.Levels,
+		Home: n.Home, Slices: n.Store, Pager: n.Store.Pager(), Disk: disk, Peers: peers, Background: n.Background, Cores: cfg.Cores, Rule: cfg.Levels,
 		Lull: n.Home.Tuning.QuietAfter * 3 / 2, // by then its last merges have begun
 	})
 	if err != nil {

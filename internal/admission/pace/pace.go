@@ -99,8 +99,7 @@ func New(rt sched.Runtime, busy func() bool, metrics prometheus.Registerer) *Bud
 
 // Spend waits until a step has been paid for, with the earlier ones of its kind. It fails only when ctx ends.
 func (b *Budget) Spend(ctx context.Context, kind Kind, step Step) error {
-	served := (kind == Backup || kind == Transfer) && b.Served != nil && b.Served(busyMemory)
-	if (kind == Backup || kind == Check || kind == Summary || kind == Transfer) && !b.servesQueries() && !served {
+	if (kind == Backup || kind == Transfer) && b.Idle() || (kind == Check || kind == Summary) && !b.servesQueries() {
 		return nil
 	}
 	owed, notBefore := b.charge(kind, step)
@@ -166,6 +165,11 @@ func (b *Budget) Turn(kind Kind) (end func()) {
 		defer b.mu.Unlock()
 		b.accounts[kind].inTurn = false
 	}
+}
+
+// Idle reports whether the node has lately served no query.
+func (b *Budget) Idle() bool {
+	return !b.servesQueries() && (b.Served == nil || !b.Served(busyMemory))
 }
 
 func (b *Budget) servesQueries() bool {

@@ -22,6 +22,8 @@ func (s *Store) serveBuild(ctx context.Context, ref *cluster.FileRef) (*rpc.Empt
 	rt, building := s.cfg.Runtime, sched.Places(s.building)
 	if ref.Offloaded() {
 		building = s.buildingFar
+	} else if s.cfg.Background.Idle() {
+		building = s.buildingIdle
 	}
 	if err := building.Acquire(ctx, rt); err != nil {
 		return nil, err

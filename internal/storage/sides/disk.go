@@ -135,8 +135,10 @@ func (s *Store) drop(f *file) bool {
 	return true
 }
 
-// sweep deletes the files that are no longer used. Only keepSides calls it.
+// sweep deletes the files that are no longer used.
 func (s *Store) sweep() {
+	_ = s.sweeping.Acquire(context.Background(), s.cfg.Runtime) // that context never ends
+	defer s.sweeping.Release()
 	s.mu.Lock()
 	dropped := s.dropped
 	s.mu.Unlock()

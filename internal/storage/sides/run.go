@@ -248,35 +248,48 @@ func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bo
 	if len(refs) == 0 {
 		return false
 	}
+	note := func(ref *cluster.FileRef, err error) {
+		if err != nil {
+			k.cfg.Log.Debug("cannot get a side file yet", "slice", ref.ID, "error", err)
+			k.failed[sourceOf(ref)] = k.cfg.Runtime.Now()
+			return
+		}
+		k.dropUnthinned(ref)
+		some = true
+	}
+	var together []*cluster.FileRef // an idle node has these built at once
 	leads, left := k.cfg.Home.Leads(k.group) == nil, turnFiles
 	for i, from := range k.sourcesFor(ctx, members, refs) {
-		var err error
+		if left == 0 {
+			break
+		}
 		ref := &refs[i]
 		damaged := k.wasDamaged(nameOf(ref)) // then the others' copies may be too
 		switch awaited, builds := k.awaited.Load(), leads || damaged; {
-		case left == 0:
-			return some
 		case awaited != nil && *awaited == ref.ID:
 			continue
 		case isThinned(sourceOf(ref)) && k.hasAll(unthinned(ref)):
-			err = k.thin(ctx, ref)
+			note(ref, k.thin(ctx, ref))
 		case from.node != 0 && !damaged:
-			err = k.copyFrom(ctx, from, ref)
+			note(ref, k.copyFrom(ctx, from, ref))
+		case builds && !ref.Offloaded() && k.cfg.Background.Idle():
+			together = append(together, ref)
 		case builds && !ref.Offloaded():
-			err = k.build(ctx, ref)
+			note(ref, k.build(ctx, ref))
 		case builds && awaited == nil:
-			err = k.buildFar(ctx, ref)
+			note(ref, k.buildFar(ctx, ref))
 		default:
 			continue
 		}
 		left--
-		if err != nil {
-			k.cfg.Log.Debug("cannot get a side file yet", "slice", ref.ID, "error", err)
-			k.failed[sourceOf(ref)] = k.cfg.Runtime.Now()
-			continue
-		}
-		k.dropUnthinned(ref)
-		some = true
+	}
+	failures := make([]error, len(together))
+	_ = sched.Each(k.cfg.Runtime, len(together), len(together), func(i int) error {
+		failures[i] = k.build(ctx, together[i])
+		return nil
+	})
+	for i, ref := range together {
+		note(ref, failures[i])
 	}
 	return some
 }

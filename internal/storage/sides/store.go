@@ -63,6 +63,7 @@ type Config struct {
 	Disk       *space.Disk
 	Peers      *liveness.Table
 	Background *pace.Budget
+	Cores      int
 	Rule       levels.Rule
 	Lull       time.Duration // a backfill has ended when it has brought no points for so long
 }
@@ -72,7 +73,9 @@ type Store struct {
 	cfg          Config
 	metrics      *metrics
 	building     sched.Slots
-	buildingFar  sched.Semaphore                // from offloaded slices
+	buildingIdle sched.Slots     // in place of that while the node serves no queries; the other cores are for live writes
+	buildingFar  sched.Semaphore // from offloaded slices
+	sweeping     sched.Semaphore
 	awaited      atomic.Pointer[cluster.FileID] // see buildFar
 	backfilledAt time.Duration                  // when a backfill last brought points, in any group; belongs to Run
 	damage       atomic.Bool                    // since Run last looked
@@ -109,7 +112,8 @@ type file struct {
 // Open lists the directory, and answers other nodes from then on.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
-		cfg: cfg, building: sched.NewSlots(1), buildingFar: sched.NewSemaphore(1), seasons: map[cluster.GroupID]map[int64]*season{},
+		cfg: cfg, building: sched.NewSlots(1), buildingIdle: sched.NewSlots(max(1, cfg.Cores/2)), buildingFar: sched.NewSemaphore(1),
+		sweeping: sched.NewSemaphore(1), seasons: map[cluster.GroupID]map[int64]*season{},
 		groups: map[cluster.GroupID]*shelf{}, lacking: map[cluster.GroupID]int{}, offers: map[name][]byte{}, damaged: map[name]bool{}, metrics: newMetrics(cfg.Metrics),
 	}
 	if err := s.list(); err != nil {
