@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +12,10 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/repair"
 )
 
 func TestDevicesMoveOnlyOnceTheDisksCanTakeTheirCopies(t *testing.T) {
@@ -138,6 +142,47 @@ func TestATransferWaitsForABurstOfQueriesButNotForAFlood(t *testing.T) {
 			r.Must(r.wantPoints(r.Any(), 24))
 		})
 	}
+}
+
+// Otherwise exceptions would copy the giver's slices just before they are rewritten, and then be planned anew.
+func TestDevicesThatHaveLeftAGroupDoNotWeighOnItsDisks(t *testing.T) {
+	t.Parallel()
+	placed(t, 2, threeGroups, func(r *rig) {
+		weigh := func() (bytes int64) {
+			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+				w, err := route.Call(ctx, n.Control.Router(), 0, repair.WeighMethod, new(repair.Group))
+				for i := 0; err == nil && i < len(w.Bytes); i++ {
+					bytes += w.Bytes[i]
+				}
+				return err
+			}))
+			return bytes
+		}
+		names := otherSeries(24)
+		r.moveAllTo(0)
+		r.Must(r.writeAll(r.Any(), names, 1))
+		r.sealVia(r.Any())
+		before := weigh()
+		r.Await(recoveryLimit, func() error {
+			return r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+				return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+					stays := cluster.Map{Label: t.Cells.PlaceBy, Regions: []cluster.Region{{Group: 1}}}
+					key := stays.Key(names[0].Device)
+					placement.BeginGathering(t, stays.Give(1, 0, key, key))
+					return nil
+				})
+			})
+		})
+		r.Await(recoveryLimit, func() error {
+			if r.topology().Homes().Of(names[1].Device) != 1 {
+				return errors.New("the devices have not moved")
+			}
+			return nil
+		})
+		if after := weigh(); after == 0 || after > before/2 {
+			r.World.Failf("a group of %d bytes weighs %d when nearly all devices have left it", before, after)
+		}
+	})
 }
 
 // wavering, in a seed that is shuffling, has an operator change the label at any moment.

@@ -24,7 +24,7 @@ const (
 )
 
 // Weigh describes the files of a group. Those that only old snapshots need are about to go, and count as empty.
-// So do offloaded slices, and the copy of its state, whose size keeps changing.
+// So do offloaded slices, and the copy of its state, whose size keeps changing. Slices count without the devices that have left the group.
 func (l *Leader) Weigh() *Weights {
 	layout, group, s, lacking := l.Layout(), l.Group, l.State, l.Lacking.Files(l.Runtime.Now())
 	bytes, w := map[int64]int64{}, new(Weights)
@@ -32,6 +32,10 @@ func (l *Leader) Weigh() *Weights {
 		if window, found := s.OneSided(layout.SharedBefore[group]); found {
 			w.Apart = []int64{window}
 		}
+	}
+	staying := 1.0
+	if layout.Generation() != 0 {
+		_, staying = s.DeviceSizes(layout.Homes(), new(cluster.Map))
 	}
 	for _, f := range s.Files() {
 		w.Moving = w.Moving || Misplaced(layout, f, lacking)
@@ -46,7 +50,7 @@ func (l *Leader) Weigh() *Weights {
 	}
 	w.Windows = slices.Sorted(maps.Keys(bytes))
 	for _, window := range w.Windows {
-		w.Bytes = append(w.Bytes, bytes[window])
+		w.Bytes = append(w.Bytes, int64(staying*float64(bytes[window])))
 	}
 	return w
 }
