@@ -169,6 +169,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [libraries](libraries.md) | What we took, and what we wrote |
 | [fewest-nodes](fewest-nodes.md) | Cover a round with the fewest nodes |
 | [cells](cells.md) | Cells: placing devices by a label |
+| [coming-to-rest](coming-to-rest.md) | One round takes each device to its last home |
 | [fields-and-devices](fields-and-devices.md) | Holds, units and the labels of devices lie in the topology, with a revision in each token |
 | [rebuilds-and-indexes](rebuilds-and-indexes.md) | Hold a rebuild back where it would overfill an index |
 | [catching-up](catching-up.md) | Read the log outside a replica's lock, so that catching up holds up no message |
