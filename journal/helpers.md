@@ -68,7 +68,9 @@ The [large target](where-the-time-goes.md) ran once without helpers, at `e0dee51
 | Helpers | 5,200 | 3.0% | 1.75 | 62; 20 | 1.54 |
 
 Not all of that is the helpers' doing. The builds differ in much else, and a move of devices stalled another cell in the second run. Of 58 logged charts of over 3 s in that burst, 31 had their longest call there.
-The profiles show the cost more surely. 25,000 series a second were helped, with 50 KB of pages each. We split the tunnels' extra cores evenly between the two ends.
+A third run, at `0d12ebbe`, halved the load. Its slowest 1% waited 2.8 of 3.4 s for reads, and 46 ms for cores, while 50 cores idled. From that load on, the holders' links were full, at about 250 MB/s each.
+
+The second run's profiles show the cost in cores. 25,000 series a second were helped, with 50 KB of pages each. We split the tunnels' extra cores evenly between the two ends.
 
 | Cores' time | For a byte, ns | For a series, ms |
 |---|---|---|
