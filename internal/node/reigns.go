@@ -21,7 +21,7 @@ const (
 	// rollCallLimit is how long a member may take to answer. One that is wrongly left out costs only a needless reign.
 	rollCallLimit = 500 * time.Millisecond
 	reignLimit    = 10 * time.Second // for the first heir: see crowning.limit
-	reignWidth    = 8 // groups at once; each heir holds a copy of its state
+	reignWidth    = 8                // groups at once; each heir holds a copy of its state
 )
 
 // crowning is the replica that is halted while it becomes an heir. Its peers would take it for gone, and begin another reign.
