@@ -113,3 +113,21 @@ A host starved one of the five generators of dashboards, whose answers then took
 **Every figure for dashboards misses, because one cell is full.** At the end of the healthy burst three of the popular farm's nodes had 1,100 to 1,500 calls queued each. The twelve nodes of the other cells had none, and 53 of the 144 cores were idle.
 Of the slowest 1%'s 4.8 s, 2.8 were the queue for cores. The hosts withheld 23 cores then, and 8 to 18 in later periods. The burst took 9.3 s to drain on half of the nodes, 10.0 on 90% and 10.1 on all.
 The lost zone's replicas were rebuilt in 10, 23 and 27 s. When it fell silent, 53 posts tried only its nodes for 30 s, and were sent again.
+
+### Helpers that read through full links, at `76c7f6a3` and `0d12ebbe`
+
+Idle nodes now sampled the popular farm's series from pages that they read at its holders. That spread the cores' load, from 1.9 to 1.5 times the mean, but **it made the waits no shorter**, and 3% of healthy dashboards were refused where 0.6% had been.
+A second run stepped the load. The hosts withheld 20 to 29 cores, and a move was under way in both.
+
+| Dashboards | p99 of all, ms | Refused | Slowest 1%: waiting for pages | For cores | To peers in the burst, MB/s | Idle cores |
+|---|---|---|---|---|---|---|
+| A quarter | 630 | 0 | 223 | 3 | 685 | 75 |
+| Half | 2,900 | 0 | **2,840** | 46 | 1,438 | 50 |
+| Three quarters | 5,100 | 160 of 8,710 | 2,872 | 1,110 | 1,533 | 47 |
+| All | 5,800 | 650 of 11,578 | 2,042 | 1,232 | 1,621 | 39 |
+| All, on the grid | 400 | 0 | 10 | 5 | 496 | 78 |
+
+From half the load on, the traffic between nodes hardly rose. So the holders' links, which carried about 250 MB/s each, had become the limit.
+
+**A move stalled its groups.** To move one farm's history, the balancer took along 2 million live series. Their unsealed points stayed in tombstones, and a group was held for seconds while its state was encoded. Four nodes reported themselves stuck.
+With the zone lost, one such group had no leader for about a minute, and 1,682 posts failed after 30 s of tries. They were sent again, and all 2,484 checked series were exact.
