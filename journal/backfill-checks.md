@@ -35,3 +35,12 @@ the file, so one stray late point never triggers that. The set is a list of even
 
 Devices with jittered clocks have no small set. Their files answer "unknown", and a backfill between their points pays for
 every probe, as in the first row. So does a replay, whose points are all there.
+
+## How it works in 0.7.0
+
+### Two shortcuts for loads of history
+
+Two shortcuts keep loads of history cheap.
+
+- A backfill would ask the same slices again and again. So the leader fetches the times at which each slice has points, or the widest gaps between them if they are irregular. It then asks only about points that those do not rule out. Small parts that come in one call share one round of look-ups.
+- A large part with long series does not go through the log. The leader makes the same check, builds slices from the part as a job, and logs one `Bulk` entry that adds them. That entry is stale if another write has landed in their time ranges meanwhile.

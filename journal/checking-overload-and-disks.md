@@ -41,3 +41,17 @@ in the same 200 ms, just as 100 readers woke in the process that also relayed th
 
 The old rules allowed any 503 while several nodes were down, so the last showed only by the refusals after the heal. A rule now forbids `overloaded` without an overload. It took three
 fixes, `f343aa2`, `d6f23c0` and `2e4aa16`; [promises-0.2.0.md](runs/promises-0.2.0.md) has what remains.
+
+## How it works in 0.7.0
+
+### The overloads and their rules
+
+These need Linux, and a cluster without network faults. All five nodes are confined to the same two cores for 10 s, with `--memory 512MiB` each. Another client keeps up a fifth of the usual load,
+and opens two 200-series dashboards a second. With `--core-each`, each node has a core of its own and `--cores 1`, under the same rules. A whole run does both, if the machine has seven cores.
+
+`flood` and `crowd` ask for three times the dashboards that the nodes can answer, from one address or from 100. `crowd-and-pause` and `flood-and-kill` also lose a node.
+`huge`, `abandoned` and `slow-readers` are 100 connections that ask for very large answers, and read them, hang up or read slowly. `write-flood` sends three times the live points that the nodes can store, and `backfill` large writes of history.
+
+Every chart of a flood must have the bytes that the calm cluster gave, and every acknowledged point of the backfill must be stored. A request that
+is not answered must get `overloaded`, with a p99 of 1 s. Dashboards that are answered must have a p99 of 2 s, at half the capacity or more. The other client's
+charts and writes may not fail, nor take over 1 s; in `crowd` its reads are held to the same rules as the flood's.

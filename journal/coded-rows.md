@@ -84,3 +84,16 @@ Now only that device's columns keep their names, from the new one on. The gain b
 - A row's record is 48 bytes with two pointers, beside about 80 for a line. Offsets into one slab would take 32, and spare the collector.
 - Memory for a live series is bound by the index, whose price of 360 bytes may fill three eighths of a node. That is 2.9 KiB on three nodes. A device with rows needs no head in each record, which is half of one.
 - A seal still reads each series by itself. Decoding a device's rows in turn would take its times once.
+
+## How it works in 0.7.0
+
+### When a row is coded, and taken apart
+
+If the device has no unsealed point in a row's span, none of its points can be a duplicate. A replica then keeps the row without reading it, and only a seal makes whole columns.
+
+Otherwise the replica searches each series for duplicates. It takes the row apart, and adds the new points to each series' own head, in these cases:
+
+- A point is a duplicate, has expired, or changes its series' type.
+- The device already has 2,048 rows, or over 8 in that span.
+
+A delete takes its series out of the rows in the same way. A device's columns from a new series on get no row.

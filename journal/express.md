@@ -63,3 +63,12 @@ Three clusters at once, twice: posts cost 2,757 and 2,868 without TLS, and 3,304
 
 In a profile of posts, reading sockets is 14%, answering 11%, the scheduler and its monitor 18%, parsing and encoding 8%, applying 8%, the leader's check 6%, the log 6% and the collector 5%.
 The scheduler is the next lead: each group's applier is a goroutine that a tick wakes for little work. Raft also copies each entry once to append it, once for each follower, and twice on each.
+
+## How it works in 0.7.0
+
+### Which connections are read in rounds
+
+For a small write, Go's `net/http` and scheduler would cost more than all the rest. So a node serves a connection by itself for as long as that carries only line protocol or remote write of up to 512 KiB, as HTTP/1.1 with a `Content-Length`.
+
+On Linux, from 64 such connections on, those whose senders are in no hurry have no goroutine. They are all read eight times a tick, with or without TLS.
+So a device costs least if it keeps its connection, and uses that only for writes. A proxy should keep the connections for its writes apart from the others.

@@ -144,3 +144,12 @@ miss the idle targets as the leader does. Two more runs without it were lost to 
 The widest dashboards take 1.3 to 1.7 s at p99 while a machine is lost. They make six or seven rounds to over 100 nodes, mostly over new connections, and
 in the first seconds each round may meet a lost node. The list of overdue nodes takes two heartbeats, 4 s, after a new leader is elected. We did not try
 having the lost nodes' Raft peers report them, which know within 260 ms, nor resuming TLS sessions.
+
+## How it works in 0.7.0
+
+### Scouts and patterns
+
+In a large cluster, a gateway that is seldom asked uses the lists of a few other nodes, the **scouts**, which fetch them as they start, and look for new labels every 5 s and whenever they are asked.
+
+Within a group, selectors that list the same values share one pass through the series. A regular expression among many is tried only on values that contain its longest literal.
+What regular expressions cost depends on the names that they meet. Once they have taken a tenth of the `timeout`, a replica therefore counts their work and does a sample of it. It refuses the request as `over_budget` as soon as the work that is left needs 1.5 times the time that is left. So the closer they come to fitting, the longer they are tried.

@@ -33,3 +33,18 @@ A tenth fewer calls is about all that a cover can give while copies lie at rando
 
 **Overload.** `overload memory --nodes 2`, once on a shared host with steps of 4 s, found a capacity of 81 a second, against 57 for 0.5.0. In a flood of 700 a second for 12 s, 69 were answered with a p99 of 1.0 s, and the flood's other rules held.
 But 33 dashboards failed at 49 a second in the first 8 s after its start. Four runs of three nodes beside the loading of other clusters found no capacity of 30 or more in both runs of this build, and in one of 0.5.0. We did not find out why.
+
+## How it works in 0.7.0
+
+### When a task leaves the fewest nodes
+
+Most tasks can be done by any of three copies. A call costs about half a millisecond of CPU whatever it carries, so a round goes to the fewest nodes that have all its points. The gateway takes the node that can do most of the tasks, then the best for the rest, and so on.
+It avoids nodes that [seem unhealthy](../docs/internals/failure-detection.md#where-to-send-work). It prefers copies in its own failure domain, and then nodes that it is connected to. The gateways that clients use should therefore be spread over the domains.
+
+A task leaves those nodes only if that saves it 10 ms of waiting, behind other queries or behind its own, or 15 ms if it must leave the domain. In a busy cluster it must save more. So short work stays on few nodes, and long work spreads over all copies.
+
+Hedges and moves add work, and may take a task away from the node that has its data cached. By the second principle, they are held back.
+
+- Hedges are limited to a small share of all calls, and an overloaded class sends none.
+- A node is avoided for a slow call only if the other nodes have no such queues.
+- Where the history exceeds the caches, [each series is read on one of its holders](../docs/internals/cold-history.md#each-run-is-cached-once), in whichever domain.

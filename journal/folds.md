@@ -89,3 +89,23 @@ InfluxDB's integral of a group joins the points of different series. We add each
 - **A rank of many points in one window** is refused past 1.5 million. A second round that narrows a histogram would lift that.
 - `distinct`, `mode` and filtered rows cannot be priced from the manifests. Bounding them by their points would refuse `distinct(state)` over a month, so they get 16 MiB and are stopped there.
 - The aggregate of each series keeps its own path, which rolling upgrades and neighbours need. It has two rounds, and bills a third as much for a sum.
+
+## How it works in 0.7.0
+
+### The rounds of a fold
+
+A fold takes up to three rounds.
+
+1. A replica of each home group sorts its series into the sets, and divides them into **stretches**, each of which is a run or a head. It answers with the size of each set.
+   The gateway refuses a fold that needs more memory than the budget. It also refuses one that could not end within its timeout on half the cores of each node, or on two if that is more.
+2. The replica folds the stretches that it has itself. Those are the heads, and the runs whose [levels](../docs/internals/grid.md) fit the request's windows. It lists the other stretches by their holders, at about 7 bytes each.
+3. A holder of each list's slices folds them, from their summaries if those are enough, and otherwise from the raw points.
+
+Some functions need more than stretches that merge in any order.
+
+| If the fold needs | Then |
+|---|---|
+| A set for each series | The replica checks the budget itself, and does round 2 at once if that is slight work, as it is for last values. Windows that lie wholly inside a stretch are rounded there |
+| Lines that are [cut or added up](../docs/reference/totals.md) | The gateway first lists the series, and their twins unless the selectors bring those anyway. A field's text and stale markers are read beside it, and a stretch also reports a cut before its first point or after its last |
+| A median or percentile of a single series | Runs that overlap are one stretch. Windows that lie wholly inside a stretch are finished there, and only their results travel |
+| A condition on another field | The overlapping runs of all its fields are one stretch, which one node reads |

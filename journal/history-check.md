@@ -105,3 +105,23 @@ That old test also wanted no refusal in a stall of 700 ms at half load, and nine
 | A timeout of 8 to 12 s in place of 5 | 34 to 52 writes of the stall still refused |
 | Never refuse a write that is in the queue | 21 still refused, and in a simulated flood answers took 4 s and some refusals 3 s |
 | Refuse none until the oldest has waited 0.9 s | None refused in the stall, but the same slow refusals in a flood |
+
+## How it works in 0.7.0
+
+### The soak, and the large tests
+
+Some faults show only after hours of heavy use. `soak` runs five nodes with windows of 10 minutes, and repeats one round of work. For 4 minutes, three runs of `bench` backfill and then open dashboards beside live writes.
+Backups are made, verified and pruned all the while, and the load above adds deletes and seals. The round ends by deleting every point, so the next one starts alike.
+
+No request may fail or hang, and every checked answer must be exact. Each node's heap, resident memory, goroutines, descriptors, mappings and files are read every 2 s. A leak lifts their lowest values,
+so those of the run's last third may be only a tenth, and a small margin, above those of its second third.
+
+| Test | Looks for | Runs |
+|---|---|---|
+| `TestLargeAKilledNodeStartsAgainAfterAFlood` | A restarted node that ends by itself | `flood-and-kill`, up to 20 times |
+| `TestLargeGrowthSettles` | Growth that fails requests or does not settle | `grow`, up to 10 times |
+| `TestLargeOverloadsHoldUpNoBystander` | A bystander that waits or is refused, and late refusals | `slow-readers` and `write-flood`, up to 10 times |
+| `TestLargeOverloadsCauseNoElection` | An election with no failed node | `crowd` and `slow-readers`, up to 20 times |
+| `TestLargeSoakPasses` | A failed request or a leak | The soak, for two hours on 8 cores |
+| `TestLargeLongDashboardsAreAnswered` | Refusals of 70 dashboards a second, each 200 series by 90 days | `bench`, on 23 billion points |
+| `TestLargeSteadyIngestIsStored` | Refusals of 3 million points a second from 2.4 million devices | `bench`, on 8 nodes of 4 GiB |

@@ -75,3 +75,19 @@ We chose the limit over the rate. The cure would be a smaller head for unshared 
 
 Scattered timestamps were at first refused only after 4 s: the part waited 3 s for a seal of thousands of files, and then again when it was sent
 alone. Writes now share one deadline for each seal, and the median refusal takes 0.05 to 0.24 s.
+
+## How it works in 0.7.0
+
+### Loans, prices and windows
+
+A node lends the memory of its emptier heads to the fuller ones. Loans end while a node's heads together are over their limits. If seals stop, the heads can so pass that sum by about a fifth, and never by half.
+
+**Series** take about 360 bytes of the index each, or 680 for one that is a device of its own. `shardline_index_fullness` shows how near the limit they are. A series leaves the index once no snapshot can read a point of it.
+Each new series is priced by what it takes, whatever else came with it. Requests whose new series compete for the last room take turns, and get 503 after 3 s of waiting.
+A device may gain series only while it holds less of the index than is still free, so one with endless field names cannot take it all.
+
+**Slices** take about 600 bytes each on a node that has both the slice and a replica of its group, even when shelved. Wild clocks could fill the memory with tiny slices, one for each window that they hit.
+So a node's groups together may have points in 32,768 windows, or in one for each KiB of the heads' memory if that is more. A group may always have its share, which is one for each KiB of its index.
+A node of 256 MiB with 16 groups thus takes at least 65 years of weeks in each group, or all of time in one.
+
+**The runs of replaced slices** are kept for about a minute, for old snapshots. If they pile up, seals wait. So a cluster with too little memory for its rate answers 503, and does not grow.

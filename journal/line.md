@@ -70,3 +70,25 @@ With messages 45 ms late after the pause, the simulated fleet had not caught up 
 ## Left to do
 
 - A cluster that stores under about 100,000 points a second for each gateway, and is only a little overloaded, times out for some ten seconds before the line stops trusting a light load.
+
+## How it works in 0.7.0
+
+### The states of the line
+
+- While no write waits for long, writes go as they come, even if each takes over a second. A light load may take any time.
+- Once a write has waited 0.6 s, the line **stands**. It then keeps only a quarter of a second's work in the cluster, beyond what the quickest write takes.
+- In a **lull** nothing waits, and writes come at under half their rate of the last 3 s. The line then stops standing, and is not flooded for the next second. So the refusals of one burst cause none in the next.
+
+Writes of up to 30,000 points, of up to 240,000, and larger ones each have a lane of their own, so small writes do not wait behind large ones. Writes with a point that may be [offloaded](../docs/internals/offloading.md#when-the-store-fails) have three more, so a store that hangs fills no lane of live writes. If they fill the line's memory, live writes get a quarter more. A bulk write waits for as long as its sender stays, and is never refused once it has begun.
+
+[Clients](../docs/internals/load.md#fairness) get equal shares of the line, and the excess is taken from those who have most waiting. Beside a flood, a client or an address that has nothing waiting does not wait at all.
+
+### Outages, and a rate that changes
+
+An outage is no overload. Writes that wait for a lost node stop counting, up to the rate that was being stored, so they end as `unavailable`.
+After a pause or an outage, the line also takes what would have been stored meanwhile, up to 4 s of it, until the cluster has had time to catch up. A fleet that is behind therefore catches up as fast as the cluster can store, whatever it does with `Retry-After`.
+
+Since the line goes by a measured rate, it lags when that rate changes.
+
+- If the rate falls steeply as an overload begins, or a write is so large that it is parsed as it comes, one that was allowed to wait can still get `overloaded` after 8 s.
+- Where every write takes seconds, a gateway needs up to a minute to reach its rate after an overload or a steep rise of its load. Meanwhile it refuses what is beyond that.

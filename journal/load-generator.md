@@ -67,3 +67,20 @@ average was 1 to 5 for the first two columns and 25 to 30 for the others. The la
 
 Leaving `max_threads` alone would have flattered us fourfold at 90 days. The bold plans are the comparison's base. Two
 others use less CPU, one `GROUP BY` at an hour and 16 at 7 days, so the comparison prints those too.
+
+## How it works in 0.7.0
+
+### The load, the checks and the report
+
+Each dashboard is one of 1,000 boards of 1 to 200 series, drawn with Zipf popularity. Its range is up to 1% shorter than its class, so no request repeats. Beside live writes, 80% end at the present.
+`--class 1d:45,90dx200:3` means one day at mixed widths with weight 45, and 90 days of 200 series with weight 3. `90dx200u` draws 200 unrelated series afresh for each dashboard,
+and names them in one request: exactly, or with a selector for each. `--panel-series 10` sends the other boards as requests of 10 series.
+
+`--boards N` also keeps N distinct boards open and refreshes them. With `--traffic posts`, each device sends a small request every 4 s on a connection of its own. A quarter of them send at the same moment, and
+one request in 50 is repeated or overtaken. Each connection takes a file descriptor of the generator, so mind its limit on open files.
+
+`bench` keeps a few answers of each class, and afterwards compares them with the exact reference, bit for bit. Each must hold every point that was acknowledged before it was asked for. Above 10 million raw points
+only `lttb` and charts on the grid are compared, and the others are reported as too long.
+Under retention an answer must begin at a cut-off that was lawful meanwhile: at most 1 s early and 90 s late. `bench` reads the rules at its start, with the admin token.
+
+A run is divided into periods, such as the healthy one and one for each fault, and each has its own report. Waits include failed requests. "CPU-s each" is the CPU time of all nodes, live writes included, over the dashboards answered. `--serial` opens one dashboard at a time, which gives each class's own CPU time.

@@ -51,3 +51,39 @@ Thirty years in weekly runs, without hulls, moved 28 to 49 MiB in 29 to 179 roun
 - **Hulls for dense pieces** would need them from the summaries. Without, thirty years at 1 Hz still repair their walks round by round.
 
 Where each week has other holders, nothing joins: see [that bug](bugs/weeks_apart_get_long_chart_refused.md).
+
+## How it works in 0.7.0
+
+### Pieces, sketches and hulls
+
+A long series lies on several nodes, so the gateway divides it into **pieces**. A piece is a span of one series that one node reads by itself. Runs that overlap in time share a piece, and so do neighbouring runs on one node. Four neighbouring weeks share their holders, and old runs may be far longer. So 90 days of a series are usually about 4 pieces, and twenty years of a sparse one about 30.
+
+Many charts need fewer rounds.
+
+- A series that lies in one piece, as is usual for the last hour or day, needs only one walk.
+- A chart [on the grid](../docs/internals/grid.md#one-chart) usually needs none of them, since the replica answers the resolve with the finished line.
+- The gateway asks for [sketches](../docs/internals/exactness.md#sketches) of all of a chart's series or of none, by whether their raw points cost less than the calls that they save. In a large cluster that allows about 100,000 raw points for each group.
+- Where a series has four or more pieces of up to 12 buckets and 16,384 points, those send their [hulls](../docs/internals/exactness.md#hulls) with the survey, and are asked nothing more.
+
+Among a piece's copies, the gateway keeps to [the fewest healthy nodes](../docs/internals/load.md#scattering) that can do the round, and to its own failure domain.
+When the history does not fit in the caches, it prefers [the holder that has the run cached](../docs/internals/cold-history.md#each-run-is-cached-once).
+A node that lacks one of a piece's overlapping runs copies that run. It fetches the whole file only for over 16 MiB of runs, or for a chart's run of over 2 MiB in a file of up to 16. Runs share no holder only while their window's slices move, and the work then goes to the largest file.
+
+### The bill of a chart
+
+| A chart pays for | About |
+|---|---|
+| Each series | 1 KiB |
+| Each point that it may show | 32 bytes |
+| Each **segment** of each series | 320 bytes, or 160 by `m4`. On the grid with a step of 6 hours or more, 64 after a series' first 32 |
+| Each run | 12 bytes |
+| Each file, which a group's series share | 146 bytes, or 36 on such a grid |
+| Each unsealed point that travels | 32 bytes. The points stay at their replica if that would get the chart refused |
+
+A segment is the least that a piece can be: a run with all that overlaps it. In a series of over 32, up to 8 neighbouring runs with the same holders are one.
+So wherever four weeks share their holders, 200 series fit over 30 years even with a run for each week, by any method with 1,500 points and by LTTB with 4,000. A replica prices at most 262,144 runs at a time, so refusing a longer history takes little memory.
+
+That bill is the least that a chart can do with. The memory that it leaves decides how many series are sampled in one **wave** of rounds. The bytes that it leaves decide how long pieces may guess, before they wait for each other.
+
+Reads of an [offload store](../docs/internals/offloading.md) have an allowance of their own, which is 512 MiB for each second of a chart's timeout and each holder of its slices. A run counts as 2 bytes for each point in the range or, if that is less, as the [sieves](../docs/internals/sieve.md) and leaves that the chart would read.
+What is cached makes no difference. Refreshes, and charts with a step that has levels, are not held to this allowance.

@@ -88,3 +88,29 @@ Such a node takes up to 300 MiB, as its index alone fills the limit. A write's w
 | How far each recent delete has come | About 1/16 | The oldest is forgotten. If that delete was cut short, repeating it gets 400. |
 | The IDs of deletes | Up to about 10 MB | The oldest are forgotten. |
 | The outcomes of the last minute's writes, in case a gateway must ask again | Under 1/16 | The oldest are forgotten. A write whose outcome is then needed gets 503. |
+
+### Ceilings, meters, and slow senders and readers
+
+A quarter of each ceiling, and half of the [line's](../docs/internals/writes.md), can be used in a full heap too. Once about 85% of `--memory` is live, that quarter no longer fits. The node then takes only very small requests, and says why in its log and in the 503 that the others get.
+
+A node that starts with a `--memory` too small for its index exits as soon as the groups that it has read fill the heap's limit. Its message names the flag, and its data is unharmed. A node that has caught up never stops for this reason.
+Backups, exports and large aggregates hold lists of runs, so they need more memory the longer the history is.
+
+One client may hold half of the memory for queries, and half of that for bodies. All clients at one address may hold three quarters while another address is asking. Very small requests may pass both limits a little.
+
+**The meter.** Every route gives each request a **meter**, on which it draws before it builds anything large: its parameters, a table's columns, boards, tokens or the audit trail. The first 32 KiB are free, so a plain chart never waits for it. The rest is memory for bodies, and is given back once the answer is encoded.
+What a query reads, with its patterns and its [strings](series-types.md#memory-and-time-for-strings), is memory for queries, which its permit holds.
+
+A route also states its time. A query has its own `timeout`, from which each second of parsing is taken off.
+
+**Slow senders.** A request's body takes memory as it arrives. If none is free, it waits by the rule of [admission](../docs/internals/load.md#admission), and slow senders are cut off if it can use their memory. A client that has used up its half therefore cuts off nobody else.
+A write's waits for memory and for its turn count toward one deadline.
+
+**Slow readers.** An answer whose reader is slow moves to a file, and gives back all its memory but the 64 KiB that are being sent. One client may have half of each of these limits.
+
+| Held for slow readers | Limit |
+|---|---|
+| The bytes that are being sent | A tenth of `--memory` |
+| The files' bytes | 4 GiB, and half of what the disk can take before backfill stops |
+
+Each file also counts as a connection, and none is opened once too many of those are at work. An answer that cannot move keeps its memory for as long as the network takes 32 KiB of it every 5 s. TCP reopens a full window in larger steps, so a reader may need more than that pace.

@@ -57,3 +57,26 @@ So such a file is still cut by itself. It is now the exception, and has no state
 
 So nothing was gained here. Two devices of `mixed` wrote 39 bytes a point, and had 2.4 times their final disk in use, a third of it log. The third row is `experiments/lost/rationed-merges.patch`: it kept charts slow for a minute more, and saved 4%.
 Replaced slices must outlast the snapshots that name them, so one rewrite within 100 s already doubles them. To do better, old snapshots would have to read the merged files.
+
+## How it works in 0.7.0
+
+### Layers, periods and blocks
+
+The slices that one seal or merge wrote for one window are a **layer**. The window of the present merges by the clock. It has four **periods**, and each period has five shorter ones: in a week, 42 hours, 8.4 hours, 100 minutes and 20 minutes.
+
+Neighbouring layers of one period merge if together they are so many times as large as the largest of them:
+
+| The period | Times | So that |
+|---|---|---|
+| Has passed: a slice of a later period has come | 2 | All its seals merge, and a few late points do not rewrite them |
+| Still gets points, or is a window that is being loaded | 8 | Dense series and backfills have few runs too |
+| Is a window that has gone quiet | 1.25, in all or among slices that share series | A series ends with one run, as a rule |
+
+A live point is thus rewritten [about five times](merges-by-the-clock.md), and a series has about ten runs in the present window.
+
+In a large group a window's last merge takes hours. So merges end their files at round numbers of series, and a long one goes by such **blocks**, in jobs of 16 to 32 slices. Only a slice that reaches beyond its block, as a seal's may, is first cut up.
+Each job is committed by itself, and the next follows from the list of slices alone. A restart or a change of leader therefore loses one job at most. A job never divides a series, so one with billions of points in a window makes a longer job.
+
+Replaced slices stay on disk for over a minute, since old snapshots may still read them. So a merge begins only if it leaves as much spare disk space as the merges of the last 100 s have taken, and half of the disk's reserve more. Only a window with points to purge may use the rest.
+
+One scheduler for each group orders all this work. Merges that keep down a series' runs come first, then rewrites for deletes and expiry, then the jobs of long merges, and then tiers.

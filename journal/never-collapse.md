@@ -70,3 +70,23 @@ In `TestLateMessagesAreNoOutage`, 0.3.0 stores nothing under a flood of three ti
   That read comes before admission, and its timeout counts as an outage, so few were refused and the answer was `unavailable`. We have no trace of why the control group stayed slow, nor of what took the cores.
 - Writers that send their backlog a second at a time took 20 s to catch up after a pause of 20 s, on 300 nodes and on 1,000.
 - We did not count handshakes, and did not run 1,000 nodes with every node a gateway.
+
+## How it works in 0.7.0
+
+### Streams and outages
+
+An export or a bulk write that was refused halfway would waste all that it had done. So these **streams** are never refused once they have begun, and wait for their turns for as long as it takes.
+
+A bulk write also waits for a seal to free memory, and ends within seconds if its sender leaves.
+
+Once a step of an export has its turn, it must end within the `timeout`. The exception is a listing of more names that is held up on nodes which answer. That is repeated with twice the time.
+Once its time has reached 30 s, a try in which a replica fails ends the export, and so does a try that lasts 15 minutes.
+
+A query **hangs** if it waits for a lost node or file. It also hangs if neither it nor an older one of its class has ended a step for 300 ms longer than its work, the links and the nodes' queues explain. A query whose patterns are being matched, on nodes that answer, does not.
+A query that hangs gives back its place under the limit, and ends as `unavailable` if it does not move again. One that times out behind others, on nodes that all answer, gets `overloaded` instead.
+
+While most of a gateway's queries hang, the gateway is in an **outage**, and new requests add no debt unless their class is already overloaded. The same holds for as long again afterwards, up to 2 s, and after the gateway was itself paused or started.
+A query with a named token may wait out an outage in the check of that token. A check that took over 300 ms therefore counts as an outage too.
+So the requests that have piled up are all answered, as far as their timeouts allow.
+
+A node whose pings are late also pings itself. While that takes over 300 ms the node is **starved**, and silence is no outage. Other nodes get twice that time for a ping. A query starts only if five such trips fit in its `timeout`, and is otherwise refused.

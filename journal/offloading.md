@@ -86,3 +86,10 @@ The year's dashboards read more than the 418 MB that the store has, so some byte
 3. Objects are read back once, and only listed afterwards. A directory on a server that rots needs a scrub, and a way to mend an object from a backup.
 4. A recall reads each object three times, once for each holder.
 5. The delay begins again with each leader of group 0, so one of weeks may never end.
+
+## How it works in 0.7.0
+
+### Lanes of their own
+
+Whatever waits for a store holds nothing that live work needs. Late writes, merges, purges, recalls and side files of offloaded slices have their own lanes and turns.
+A delete counts its offloaded points first, and only then takes its slots and plans again. The slots that live work shares are `sched.Slots`, and the `checked` build panics if their holder reads a store.

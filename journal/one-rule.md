@@ -104,3 +104,28 @@ On the last build we put it back once more: six seeds of ten passed with it, and
   The 174 gateways that once timed out at twice their capacity were not run again.
 - With five nodes on two cores, a bystander's dashboard was refused in `slow-readers` on one seed of ten, as once before. Slow readers ask for little once they have begun, so the bystander may not count as modest. We did not trace it.
 - A query reads its snapshot before it queues, so the rule does not bound those reads: see [never-collapse](never-collapse.md#not-solved).
+
+## How it works in 0.7.0
+
+### Limits and the nodes' queues
+
+| The class is | If | Long means | Because |
+|---|---|---|---|
+| **Strained** | It is overloaded, its debt is over 400 ms, or it runs more requests than the gateway answers in a second, with three allowed for chance | 50 to 250 ms | The excess must wait at the gateway, where it can be refused |
+| Not strained | Otherwise | 800 ms in all | Nodes let short work pass, and waiting at the gateway would end no request sooner |
+
+A class that has met no congestion lately lets a burst in at once. A query counts for its work, or for the time that its messages spend on their way if that is more. So where messages are slow, a whole flood cannot start before any queue is heard of.
+
+Long queues may also come from a repair or from another program, and those must not choke the usual load. So a class that is not strained may always have the following in flight, whatever the limit and the queues.
+
+- As much work as the gateway has lately answered in 800 ms.
+- As much as gets done within its requests' timeout, if they number under a third of a second's answers. The few long charts of a burst thus wait on the nodes, and are not refused.
+
+#### The nodes' queues
+
+A limit learns only from queries that have ended, and always lets one run. But a flood's first queries take seconds to end, and with many gateways even one large query at each can be too much. So a gateway also looks ahead.
+
+In each reply, a node says how long its queues are, and which classes fill them. A query of such a class waits at the gateway while the busiest nodes would hold it up for over 300 ms in all its rounds.
+That bound doubles as the query waits, and shrinks if queries of its class have lately met longer queues than were reported. Meanwhile the gateway pings a few nodes to keep its view fresh, at most once a round trip. One slow node alone holds nothing back, since work avoids it.
+
+In the same way, a large write is not read while the queue for parsing on its node is that long.

@@ -42,3 +42,13 @@ So detaching the context is enough for the last two, and the outbox is needed fo
 
 TCP shows a half close and a full close alike. Always finishing a query would keep the work of abandoned dashboards in an overload. Sending a byte to provoke a reset does not work inside TLS.
 We go by time: a client that only ends its input does so at once, and one that gives up has first waited. A query that is abandoned within 250 ms therefore runs to its end.
+
+## How it works in 0.7.0
+
+### The close of a connection
+
+No 503 is sent within 100 ms of its request, so that the close has time to come. With the header `X-Shardline-Awaited`, closing withdraws the write instead.
+
+If the write's [named token](../docs/internals/registry.md) cannot be checked, it is kept until that is possible, and is then stored within the token's scope.
+
+On Linux, all writes that have reached the node on such a connection are stored in turn. A node that wants the connection closed, as it is crowded, starting or stopping, says so only in the answer to the last of them. The sender's system may drop what it has not yet sent when an answer meets the close, so a sender that never reads should use one request.

@@ -115,3 +115,23 @@ unchanged. Their fault "short of cache" now gives each reader a file of its own,
 | Our own CRC-32C, against `hash/crc32` | 240 warm series of 1, 7 and 90 days; medians of five on a busy host | 11, 8 and 11% of the CPU | Kept |
 | The gateway's copies of unsealed points | 16 nodes, short charts beside live writes for ten minutes, all variants at the same moment | 7% of the dashboards' CPU (4% of the nodes'), and 4.3 calls a dashboard in place of 6.6 by the end. Sending whole heads saves as much, but moves five times the bytes | Kept |
 | The writer of format 1, and the tag `previous` | None: every release that can share a cluster with this one reads format 2 | None | Removed by `d311352`. Release 0.3.0 (`c4c6424`) has them |
+
+## How it works in 0.7.0
+
+### What the cache keeps, and how reads are queued
+
+The cache takes the [memory](../docs/reference/operations.md#memory-and-cores) that the rest of the node leaves, and gives it back as soon as the node or another program needs it. It is empty after a restart.
+
+From Linux 6.5 on, a node takes bytes from the system's page cache if they are there anyway, as those of a new file are. It adds to the page cache in three cases:
+
+- The cache is full, and the machine has more idle memory than the cache may take. A small `--memory` on a large machine thus still uses all of the machine.
+- The file system refuses direct reads.
+- The system is not Linux.
+
+`--cache SIZE` bounds the cache, and keeps reads out of the page cache wherever they can be direct.
+
+The queue is [fair](../docs/internals/load.md#cores), so a short chart does not wait behind a long one. Scrubs, repairs and backups take turns in it too. If a read fails or stalls, its task goes to another copy.
+A node may hold any number of files, since it keeps at most a sixteenth of its limit on open files for reading them.
+
+A chart visits each run in up to three [rounds](../docs/internals/queries.md#charts), and the first reads ahead for the others. If a quarter of those bytes are evicted before their round, each round reads only its own part for the next 8 s,
+so a busy disk does not read a summary three times.

@@ -103,3 +103,20 @@ At first every seal counted. Small groups' parts then left their crowd for nothi
 In the simulation, a part beside a seal of 100 ms no longer waits for it. The gain on real nodes was not measured.
 
 The group itself still pauses. With 26,000 series, a seal's entry takes 5 ms of CPU at the median and 13 at most.
+
+## How it works in 0.7.0
+
+### Which writes wait for the tick
+
+Up to 24 ms, a leader logs a tick's parts as soon as it has had as many calls as on the tick before, and nothing else waits to share a sync.
+
+A write is in no hurry if both of these hold.
+
+1. Its sender will hardly notice the delay. It has itself buffered a point for 400 ms and is not behind, or it has been silent for 250 ms.
+2. There is someone to share with. Another such write has come within four ticks, and at the shortest tick one comes for every second tick on average.
+
+Any other write leaves at once, or as soon as those that come with it are in. So does a large burst. While a gateway has many points under way, leaders may still hold them for up to 24 ms to share a sync.
+A backfill is therefore cheapest and quickest in requests of about 10,000 points. If it must come in small ones, it needs a few hundred in flight. Small late posts that come in a crowd wait up to 25 ms for those ahead, so that their senders stay together.
+
+Writes that have only a few points for each of many groups cost mostly messages, which the line does not count. So while such writes have been under way for over 25 ms, or 250 ms if they left on a tick, later ones wait for them for up to 0.5 s, and then leave together.
+A client that sends far less than the others does not wait.

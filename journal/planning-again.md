@@ -48,3 +48,19 @@ Folds, scans and listings still start again as a whole. A fold's sheets are merg
 The holder reads such a slice, with holes over the points that came after the snapshot. Where the two kinds are finely mixed, with over 32 changes in a series' run or under 64 points for each, it gets a **mask** of one bit a point instead. Only a run of up to 16 points is fetched by the replica.
 
 If that work would not fit again, or the plan has no memory left for the seal's runs, the points are fetched as long as the whole [budget](../docs/internals/queries.md#what-really-moves) has room for them.
+
+### How the bytes are counted
+
+The runs that a scan copies are left out, as they depend on which nodes are up or idle. Its plan pays 2 bytes for each of their points, so [it can move more](bugs/formula_copies_pass_budget.md).
+
+The gateway counts a request before it is sent, and a reply as it arrives. For what a worker fetches, each call has a **tab**, whose first credit is the call's share of a sixteenth of what is left. A worker that needs more asks the gateway before it copies a run, a file or a seal's points.
+
+Copies leave what the query's own messages still need.
+
+| If there is no room for | The query |
+|---|---|
+| The copies of a chart or a fold, or a seal's points | [Plans again](../docs/internals/queries.md#planning-again). If that does not help, it has any late points among them sealed, or waits for their move. After half its timeout the copies may take all that is left, and if that is too little it gets `unavailable` |
+| A seal's points that no plan has memory to leave in place | Gets `over_budget` |
+| Its own requests and replies | Gets `over_budget`, or `unavailable` if it had to plan again |
+
+While calls have drawn over 2 MiB, one is repeated only if its node is down, or after a fifth of the time that the query had left.

@@ -62,3 +62,10 @@ As a check we pinned 6, 12, 24 and 48 nodes to 3, 6, 12 and 24 cores of one mach
 
 The whole day fits in each gateway's copies here. Popular data of several GB would not, and we have not measured how the least-recently-used rule does then. A gateway that restarts has no copies: 48 of them
 took about a minute to fill at 1,000 dashboards/s.
+
+## How it works in 0.7.0
+
+### When a run is copied, and dropped
+
+A run is copied once the charts that needed it have spent about as much on calling its holders as the copy costs. When the memory for copies is full, a run replaces the least recently used copy only if that went unused all the while.
+A copy that no chart has used for ten minutes is dropped, so those of deleted files do not pile up. None is dropped while a chart counts on it.

@@ -105,3 +105,16 @@ In the same pass, blocks of times came to be copied into heads with only their f
 
 The [dock](dock.md) took 12%, and logging a bundle's parts without a goroutine each, with the other steps for [collectors](collectors.md), 4% in one paired run. The profile is flat. On 3 nodes, applying on all replicas is 14%, the
 scheduler 9%, the log's writes and syncs 8%, the runtime's monitor thread 5%, regrouping 4% and parsing 3%. Each part is copied six times between the socket and the head, for about 3%.
+
+## How it works in 0.7.0
+
+### Which writes are joined
+
+The parts for one leader share a call and its reply. The leader leaves out a group that is applying a seal or encoding a checkpoint, and that part goes again alone.
+
+Joining must not let one write slow down or fail another, which gives these exceptions.
+
+- Points that are over 30 s old are not joined with newer ones, since their duplicate check may read files. Such late writes of over 1,024 points are joined only if they begin in the same 5 s.
+- Points [far from the present](../docs/internals/storage.md#memory) are not joined with nearer ones, since their group may hold them back.
+- A write that may have to read an object store travels alone.
+- If a joined part fails, its writes go again apart. A leader that refuses it for a delete also says that none of it is stored, so the other writes end as they would alone. After any other failure, one that meets replays gets a 503, since those may be its own points from the first try.

@@ -73,3 +73,22 @@ A look-up that counted the points of offloaded series probed their runs in turn,
 ## Leads
 
 - An hour waits for the directory, the guide and the leaves. Directories and guides on the nodes would leave one wait, and half the requests.
+
+## How it works in 0.7.0
+
+### Prices and preloads
+
+[Offloaded](../docs/internals/offloading.md) slices are read by the same rules, with a higher price.
+
+| | Disk | Store |
+|---|---|---|
+| Price | 32 KiB | 128 KiB |
+| Reads are joined across a gap of | 16 KiB | 64 KiB |
+| Longest read | 512 KiB | 2 MiB |
+| In flight on a node | 2 MiB, or 64 reads | 32 MiB or half the cache, or 512 requests |
+
+A call first **preloads** all its offloaded slices side by side: their directories, and then those of its runs that take at most two prices. So a chart of sparse series waits for the store twice, however many series it has.
+Each 64 neighbouring series in 2 to 8 windows have one reader among their holders, so they share requests and are cached once.
+
+A store has its own queue and its own places for tasks, so a slow one holds up no chart of recent points.
+`shardline_slice_remote_reads_total` and `shardline_slice_remote_read_bytes_total` count what charts and merges ask of stores.

@@ -87,3 +87,21 @@ A short string is its own code, so a worker can match it. The gateway first has 
 
 - A fleet's availability takes two requests, and its curves four. Homes could cut and batch the spans of folds that have no `with`.
 - The search for a derived neighbour or a carried value is priced round by round, and not beforehand.
+
+## How it works in 0.7.0
+
+### How a scan runs
+
+1. The gateway resolves the inputs for the range, and for their last point before it. It cuts each resulting series into **spans** of at most about 2 million input points, at the ends of the inputs' files. That gives the query's cost.
+2. It asks for each input's last point before each span, so that all spans can then run at once.
+3. The node that has most of a span's points works it out, about 1,000 rows at a time. It copies just the runs that it lacks, such as those of another device, and caches them. The budget counts those at 2 bytes a point.
+
+| For | A span's points become |
+|---|---|
+| A chart | A piece. One pass counts it and finds its gaps, and a second walks it, in the usual [rounds](../docs/internals/queries.md#charts). The walk keeps 32,768 points at hand, and where two buckets do not fit, another pass runs one bucket ahead. `m4` without gaps takes one pass |
+| An aggregate | A stretch of a [fold](../docs/internals/queries.md#folds). Bins take the place of windows |
+| States | Its periods of one value, which the gateway joins at the seams |
+| An export | Pages, each of which returns the inputs' last points for the next |
+
+A derived value may hold from long before, and only a scan can tell. So each span reports when an earlier value would end in it, and which value holds at its own end, and the gateway fills in the rest.
+For the value that holds into the range, and for a chart's neighbours, the inputs' last points are mostly enough. Otherwise the gateway scans outwards, from the nearest span on. Only that search is charged to the budget as it goes.

@@ -81,3 +81,14 @@ The dashboards are of three whole nodes at rest, by `experiments/compare/builds`
 | Moving an outgrown clock's other followers onto its heir | Some would lose by it, so each would have to be coded twice to tell |
 
 A wrong guess: that any run with many times of its own should lead a new clock. Fields that each have another outage would then take turns, and share nothing.
+
+## How it works in 0.7.0
+
+### Which leaves follow which clock
+
+| A leaf keeps its own times if | Because |
+|---|---|
+| It needs over 64 skips or 32 extras | Rows would save little |
+
+A run follows one clock: that of an earlier run with the same first time, or the last that was made or used. It leads a new one if most of its costly times find no rows, or if it has a 32nd more points than its clock.
+In that case the old leader follows the new one, unless it still has followers or under half as many points.

@@ -82,3 +82,9 @@ and asks only if that was slow.
 The hull was half of the writer's time, mostly mispredicted branches. A point can be on the hull only if it sets a record
 on the way from an end to the peak, and that filter needs no branch. With it and tighter packing the writer went from 44
 to 28 ns a point, at best. We had hoped for 25.
+
+## How it works in 0.7.0
+
+### The writer's choices
+
+The writer takes the smallest form, but prefers the last two by a sixteenth. Columns of up to 16 numbers are plain.

@@ -38,3 +38,22 @@ test fixes a checksum of every fleet. It passes at `GOAMD64` v1 and v3, and on a
 
 We expected arithmetic to be the cost. The 100 Hz series first measured 137 ns a point with the same signal that takes 9.5
 elsewhere: that one pass appended 8.6 million points to empty slices. The loader now keeps and pre-sizes its buffers.
+
+## How it works in 0.7.0
+
+### The fleets
+
+| `--fleet` | Data |
+|---|---|
+| `scada` | Turbines of 60 fields and 75 points/s. Decimal, integer and float values, with jitter, counters, stuck values, sentinels and outages |
+| `mix` | Devices of 60 sensors at 1 Hz, in ten kinds: `noisy`, `noisy_jittered`, `quantised`, `calculated`, `clamped`, `clamped_jittered`, `stepped`, `stepped_irregular`, `counter_steady` and `counter_wobbling`. `mix_KIND` is 200 series of one kind |
+| `mixed` | The rate of `scada`, with each sensor on its own clock and mostly noisy float32. It compresses half as well |
+| `plant` | The same rate. Two thirds of its sensors are smooth, periodic or ramp-like, which is the hard case for `lttb` |
+| `uneven` | 600 devices of 20 sensors that report from every 10 s to once an hour. 90 days are 1.2 billion points |
+| `wide`, `thin` | 2.4 million series at 1.25 Hz, as devices of 60 fields or of one |
+| `lines` | Like `wide`, but each line has one timestamp in nanoseconds, up to 20 ms late |
+| `tenminute` | 200 statistics of ten minutes, for histories of many years |
+| `fast` | One series at 100 Hz |
+| `walk` | 200 series at 1 Hz: a mean-reverting random walk with noise, in two decimals |
+| `sentinel`, `jitter`, `sparse`, `subnormal` | The walk with 3e38 in one reading of 1,000; up to 20 ms late; with one reading of 60; times 2^-1040 |
+| `counter`, `ramp`, `flat`, `arc`, `bits` | Rising integers; a decimal ramp; a constant; a noiseless wave; random bits |

@@ -7,7 +7,7 @@
 //	go run ./cells -dir /var/tmp/farm -nodes 96 -place-by farm PROGRAM
 //	go run ./cells -dir /var/tmp/hash -nodes 96 -place-by farm PROGRAM     # turns it on, and times that
 //
-// On separate machines, each runs the same command at once, with -machines and its own -index. docs/internals/benchmarks.md has more.
+// On separate machines, each runs the same command at once, with -machines and its own -index. experiments/README.md has more.
 package main
 
 import (

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# What the scripts of this folder share. Each runs on every machine at once, as SCRIPT STEP HOST [TIME], and docs/internals/benchmarks.md
+# What the scripts of this folder share. Each runs on every machine at once, as SCRIPT STEP HOST [TIME], and experiments/README.md
 # says how. HOST is the machine's own name in SERVERS or GENERATORS, which list names with spaces between them.
 set -euo pipefail
 : "${SHARDLINE_SECRET:?}" "${SHARDLINE_ADMIN_TOKEN:?}" "${DIR:?}" "${LOGS:?}"

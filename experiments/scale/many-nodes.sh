@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures dashboards on many small nodes of one Linux host. See docs/internals/benchmarks.md.
+# Measures dashboards on many small nodes of one Linux host. See experiments/README.md.
 #
 #   many-nodes.sh PROGRAM DIR [BENCH-FLAG...]
 #

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Wholejob holds a cluster at its peak: full ingest beside dashboards from disk, with bursts and faults. It prints each
-// target beside its figure, and where the time went. docs/internals/benchmarks.md says how to run it.
+// target beside its figure, and where the time went. experiments/README.md says how to run it.
 package main
 
 import (

@@ -1,5 +1,5 @@
 # Growth, many files and the whole job, before release 0.4.0
-Status: a record of every run. [benchmarks.md](../../docs/internals/benchmarks.md#growth-many-files-and-the-close-of-a-window) has the commands. All ran on one host.
+Status: a record of every run. [benchmarks.md](../../docs/internals/benchmarks.md#the-experiments) has the commands. All ran on one host.
 
 ## Growing from 3 nodes to 100
 
