@@ -247,7 +247,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [writes-0.7.0](runs/writes-0.7.0.md) | Collectors, remote write, Arrow, backfills and memory beside 0.6.1, and one node beside VictoriaMetrics |
 | [reads-0.7.0](runs/reads-0.7.0.md) | What a dashboard costs beside 0.6.1, from disk and warm |
 | [fixes-0.7.0](runs/fixes-0.7.0.md) | The scripts of known bugs after the fixes of 0.7.0, and what those fixes cost |
-| [history-check-0.7.0](runs/history-check-0.7.0.md) | The independent checker's runs, its extension to held values, and what it did not check |
+| [history-check-0.7.0](runs/history-check-0.7.0.md) | The independent checker's runs, its extensions, and what it did not check |
 | [new-seeds-0.7.0](runs/new-seeds-0.7.0.md) | The fault tests on 30 new seeds each, and two faults of tests |
 | [closing-checks-0.6.1](runs/closing-checks-0.6.1.md) | Every run of the closing checks of release 0.6.1 |
 | [release-0.6.1](runs/release-0.6.1.md) | What the fixes of 0.6.1 cost, their checks, and leads that are left |

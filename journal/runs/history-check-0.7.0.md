@@ -96,3 +96,61 @@ Runs 1, 2, 3, 5, 9 and 10 had builds with `-cover`, whose counts a killed node l
 | Replacements that are sent again | Only from memory, in run 5. Long ones were spooled, but none was seen to be read back |
 
 **Not checked:** `holder/download.go`, a merge whose copies differ, spans with S3 or a standby, merges by the clock over real hours, and devices of many fields beside renames or placement by a label. Only the project's own check had power cuts and slow disks, and it has no old history.
+
+## SQL and rules
+
+A third model that wrote none of the code checked what came after `e0dee513`. Its extension is `experiments/history-check/sql-and-rules.patch`, which applies after the other two.
+**No run showed a lost write, or a wrong chart, aggregate, statistic or episode. Two answers were wrong in time, and both are fixed.**
+
+| Found | By | Fix |
+|---|---|---|
+| A cursor over only a table function took its snapshot at the first `FETCH` | Reading the server, and then psql | `796f108f` takes it at `DECLARE`. The checker now declares such cursors |
+| A node that was cut off listed its replicas' last alerts as the present ones, however old | Run 2 had no 503 for a list. Run 4 showed it | Such a node cannot tell this from an outage, in which alerts must stay listed. Since `a01c639a` the answer has `until`, or is a 503 if the replica never evaluated an alert. A client that ignores `until` still sees the old list |
+
+### The promises
+
+| Promise | Checked by |
+|---|---|
+| Writes are durable, atomic and strictly serializable. Dashboards are exact, fresh, of one snapshot, and whole or an error that names its ranges | The checker as it was |
+| With one node down no other request fails, also while its copies are rebuilt at a pace. A query is refused only for the work before it | The same, with `dead` and `wipe`, and rushes of 30 or 40 charts. The pace itself was not measured |
+| Helpers change no answer | Run 5, in which they sampled at least 878 series. They were [taken out](../helpers.md) afterwards |
+| A seal of only late devices changes no answer | **Not reached** in run 7, by its counts. `-seal 0` has since had replays for that |
+| Leaves and sieves of any form give exact charts | The profiles `long` and `steps`. Which forms they had was not counted |
+| `where`, `energy` and tallied windows are exact | The oracle's rationals. Run 7 reached every statement of `fold/tally.go` |
+| A statement is exact, fresh, of one snapshot, and whole or an error | Rows, pushed and unpushed aggregates and `lttb` go in the record as reads, also from prepared statements and slow cursors. Eight scans of growing series must agree |
+| SQL shows nothing outside a token's scope | A token for one team, in statements that name none |
+| Statistics and episodes follow late, replaced and deleted points within a minute | They are compared with an export of their own snapshot. A change in the last minute must explain each difference. That minute begins anew after a fault of several nodes. At the end none may be left |
+| Raw points do not expire before their statistics are stored | Points that are kept for 20 s |
+| An alert is open as its points say, and no outage closes one or makes a silence | Each list must fit some moment of the last 20 s, counted likewise |
+| No episode or page is missed | Twelve devices' episodes at the end, and a receiver that refuses a tenth of the posts |
+
+**Not checked:** rules beside a restore into the live cluster, a standby or an upgrade; the scopes of rules; alerts of several fields; episodes of silence; SQL's joins, text and other table functions; the loss of power beside SQL or rules.
+
+### Runs
+
+All had `-everyleft`, and six cores of a busy host unless they say otherwise.
+
+| Run | Commit | Flags | Faults | Changes | Reads | Result |
+|---|---|---|---|---|---|---|
+| 1 | `796f108f` | No faults, 40 s | 0 | 17,741 | 7,512 | **Failed**, by the checker's faults: its InfluxQL had a stray selector, and it wanted a line for a lone point's energy |
+| 2 | `796f108f` | `live`, 13 kinds of fault, `-selftest`, 4 min | 12 | 90,070 | 35,194 | **Failed.** Eight times the checker took a selector in an error for a series. One `import --replace` stopped in doubt during a pause. That is documented if its own node was the paused one, which the checker records only since |
+| 3 | `796f108f` | `light`, 12 nodes, `-place team -ops place+rename,idle -offload 1m -rush 40`, 4 min | 12 | 78,946 | 14,813 | Passed, with nine rounds of moves |
+| 4 | `796f108f`, with planted faults | 3 nodes, `marooned`, 75 s | 3 | 30,190 | 5,994 | Failed, as it had to |
+| 5 | `796f108f` | `long`, 12 nodes, `-place team -rush 30`, 2.5 min | 15 | 55,869 | 7,749 | Passed |
+| 6 | `a01c639a` | `steps`, backups, 2 min | 12 | 45,492 | 10,273 | Passed |
+| 7 | `a01c639a`, with `-cover` | `live`, 3 nodes on two cores, 2.5 min | 10 | 56,436 | 7,472 | Passed |
+
+Run 4 had the five faults of `planted-sql-and-rules.patch` at once, and each showed under its own name: scans with no snapshot, SQL with the admin's token, deletes that leave no mark, alerts that never close, and an hour that is 1 ns too long.
+Its one wrong count of replays came from those scans, and went when the record was checked without SQL. No fault was planted in the hold on expiry, or in a failed scan.
+
+### The project's own check
+
+| Commit | Command | Result |
+|---|---|---|
+| `a01c639a` | The losses of power as above, on four cores | **Failed**, with nothing lost or wrong. The cores were saturated, with charts at a median of 250 to 700 ms. After the second `old-disk-in-power-cut`, one gateway refused charts as `overloaded` for 24 s, though the median had fallen under 270 ms after five. It broke two rules 523 times. Why that gateway kept on is not traced |
+
+### A second reading
+
+- **`0c153cbd`, which expects no empty line from an export, is as strict.** The contract promises an empty series only in a chart. An export that lacks a point still fails, one with an empty line now does, and the test of expiry asks the same as before.
+  [Its reasoning](formats-0.7.0.md#exports-that-disagreed) is sound for the repeated failures. For the first six it stays an inference, since a short range can have points.
+- **`a44caa9d`, in the page's test of outages, has the same assertions.** Only its search for a case changed. That also showed that an error can name under six hours, and now shows only 16, which is a span. It now bounds all the ranges together, so an error that names the whole day still fails it.
