@@ -93,6 +93,37 @@ A second run on those machines raised the load.
 The cores give first, at about 300 dashboards a second. The burst's 210 are 70% of that, so any four cores that go to a seal, to levels or with a node turn 0.7 s into over 2.
 The cure is less work for each dashboard, and background work that really stops. Disks, links and admission are far from their limits.
 
+## The lean target again, in turn with 0.6.1
+
+Eight other machines, with AVX-512, ran these in this order. **The target is still missed**, though faults and replays cost far less. No request failed in any of the six, and all 10,850 checked series were exact.
+
+| Worst class's p99, ms | Healthy | Paused | Woken | Replay | Killed | Rebuilt | Started again | Posts, healthy | Cores in the healthy burst | Read, MB/s | Withheld cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Target | 400 | 700 | 700 | 400 | 700 | 700 | 700 | 100 | | | |
+| 0.6.1 | 1,200 | 2,700 | 3,100 | 2,500 | 8,200 | 7,100 | 2,500 | 420 | 19.4 | 5,664 | 2.9 |
+| `4ef0bc8c`* | 1,300 | 2,300 | 1,100 | 600 | 1,000 | 740 | 1,300 | 280 | 14.5 | 2,147 | 1.8 |
+| 0.6.1 | 1,800 | 2,000 | 940 | 2,700 | 5,800 | 2,700 | 2,100 | 360 | 19.3 | 5,957 | 1.1 |
+| `4ef0bc8c`* | 1,300 | 2,900 | 1,700 | 2,100 | 1,500 | 980 | 3,800 | 250 | 15.3 | 2,720 | 3.6 |
+| 0.6.1* | 2,900 | 2,000 | 3,600 | 2,900 | 6,800 | 4,100 | 4,700 | 200 | 22.1 | 6,140 | 1.4 |
+| `3a4178ba` | 940 | 980 | 1,300 | 620 | 1,200 | 1,100 | 660 | 560 | 17.9 | 3,521 | 2.6 |
+
+\* A host starved one generator of dashboards, whose requests are counted all the same. Without it, the first of these had 560, 810, 690, 510, 1,000, 740 and 1,300.
+
+The runs are less alike than we wanted. The generators were changed after the third, and the starved one was taken off dashboards before the last. A class has about 90 dashboards in a period, so its p99 is its slowest one.
+The newer builds ran on a history that `76c7f6a3` had loaded, in 584 s against 0.6.1's 645. That build ran once itself, with a tick of 48 ms beside dashboards: healthy, its worst class had 610 ms and its posts 85/240. One dashboard timed out, on a starved generator.
+**Posts show no gain over 0.6.1.** In the last run one node lost half of its cores to its host, and both posts and cuts took longer.
+
+| A dashboard's mean ms, at `3a4178ba` | In all | Cut | Gateway | Retries | Transit | Queue for cores | Computing | Withheld | Disk | Encoding, sending |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Healthy, up to 90% | 81 | 39 | 2.7 | 0 | 21 | 1.9 | 4.5 | 1.1 | 3.2 | 7.1 |
+| Healthy, slowest 1% | 570 | 57 | 24 | 8 | 110 | 136 | 30 | 7 | 41 | 153 |
+| Killed, slowest 1% | 741 | 29 | 11 | 13 | 55 | 318 | 36 | 11 | 190 | 76 |
+
+Half of the nodes, 90% and all had drained that healthy burst after 5.09, 5.18 and 5.18 s, and the one with a node killed after 5.26, 5.40 and 5.40. Eight to ten cores were idle in both.
+
+**What stands in the way.** No one wait is most of the healthy tail now. A wide board takes four or five rounds, each as slow as its slowest node, and then 48 ms or more to send.
+A burst still takes three times the cores of its limit: at `4ef0bc8c` leaves were 21% of the profile, plans, stitching and messages 20%, sieves 14% and reading files 10%. Whether quiet hosts would meet 400 ms is not known.
+
 ## The large target, at `e0dee513`
 
 Eighteen nodes of 8 cores, with AVX-512, took 10 million points a second into 10 million series. Their tunnels shared those cores. Of each burst of 2,000, three quarters showed one farm.
@@ -131,3 +162,24 @@ From half the load on, the traffic between nodes hardly rose. So the holders' li
 
 **A move stalled its groups.** To move one farm's history, the balancer took along 2 million live series. Their unsealed points stayed in tombstones, and a group was held for seconds while its state was encoded. Four nodes reported themselves stuck.
 With the zone lost, one such group had no leader for about a minute, and 1,682 posts failed after 30 s of tries. They were sent again, and all 2,484 checked series were exact.
+
+### Without helpers, and with the balancer at rest, at `3a4178ba`
+
+The same machines were loaded again, and the balancer came to rest after 17 minutes. The hosts now withheld 17 to 40 of the 144 cores, and over 40% of one of the popular farm's nodes. This is one run, with every generator counted.
+**The target is missed by ten times.** 1,766 of 84,780 dashboards failed. No node was stuck, no group needed an heir, and all 2,901 checked series were exact.
+
+| p50/p99, ms | 1 h | 1 d | 30 d by 200 | 3 years by 200 | 20 years by 200 | Target | Posts | Failed dashboards |
+|---|---|---|---|---|---|---|---|---|
+| Half the dashboards | 87/680 | 93/810 | 490/1,500 | 460/1,500 | 530/1,500 | | 160/390 | 0 of 5,729 |
+| Healthy | 92/810 | 94/1,100 | 540/5,100 | 550/5,100 | 810/5,400 | 500 | 170/410 | 4 of 11,781 |
+| A node paused | 110/1,600 | 110/2,600 | 1,200/9,000 | 1,100/8,400 | 1,300/8,500 | 1,000 | 190/570 | 219 of 9,193 |
+| It wakes | 110/1,600 | 110/2,600 | 1,100/7,600 | 840/7,300 | 1,100/6,000 | 1,000 | 190/470 | 265 of 11,562 |
+| A replay, of 10 million points a second | 110/1,200 | 120/2,300 | 800/5,500 | 850/5,400 | 1,200/5,900 | 500 | 200/400 | 221 of 11,549 |
+| A zone is lost | 190/2,600 | 210/5,200 | 2,000/11,000 | 2,300/11,000 | 2,300/11,000 | 1,000 | 310/780 | 494 of 11,753 |
+| Its replicas are rebuilt | 88/2,100 | 93/3,700 | 720/6,900 | 1,200/6,300 | 1,400/6,400 | 1,000 | 180/450 | 289 of 11,603 |
+
+As the zone fell silent, 34 posts tried only its nodes for 30 s. The paced rebuild took 53, 67 and 68 s on half, 90% and all of the nodes, where it had taken 27.
+
+**What stands in the way.** The healthy burst drained in 8.0, 8.9 and 9.3 s. At its end the popular farm's six nodes had 2,700 calls queued, and the other twelve had 50, with 43 cores idle.
+Those six read 4.7 GB/s, and the slowest 1% spent 1.8 of their 3.5 s on reads and 1.1 in the queue for cores. We did not separate the disks' own time from the wait to go on after a read.
+Fetching that farm's pages during the burst lost to the links, so its copies would have to be in other cells before the burst begins. On the grid the same load had a p99 of 400 ms.
