@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  timeout: 10m
+  timeout: 45m # CI runs it at a low priority, beside the tests
   allow-parallel-runners: true
 
 linters:

@@ -69,6 +69,11 @@ func (c *soakCmd) Run(ctx context.Context) (err error) {
 		fmt.Printf("BROKEN: %s\n", leak)
 		err = errBroken
 	}
+	for node := 0; errors.Is(err, errBroken) && node < len(rounds[0]); node++ { // the lines above have only the highest node's
+		for i, floors := range rounds {
+			fmt.Printf("node %d, round %d: %v\n", node, i+1, floors[node:min(node+1, len(floors))])
+		}
+	}
 	return errors.Join(err, ctx.Err(), cluster.Inspect(ctx))
 }
 

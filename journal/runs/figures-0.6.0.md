@@ -3,7 +3,7 @@ Status: a record of runs. [performance.md](../../docs/performance.md) sums them 
 
 ## The whole job beside 0.5.0
 
-[performance.md](../../docs/performance.md#beside-release-050) has all six runs of `1cfeeaa3` and `a0d3b1f0`. To save time they left out the periods `posts-alone` and `grid`. The machine waited 222 CPU-seconds for its host in the first run of 0.5.0, and under 5 in the others.
+[The published table](#beside-release-050) has all six runs of `1cfeeaa3` and `a0d3b1f0`. To save time they left out the periods `posts-alone` and `grid`. The machine waited 222 CPU-seconds for its host in the first run of 0.5.0, and under 5 in the others.
 
 | | 0.5.0 | `a0d3b1f0` |
 |---|---|---|
@@ -216,3 +216,117 @@ Three nodes, MinIO, the proxy and the client share 12 cores of an AMD EPYC, with
 **A year of dense series by `lttb` probably misses its 3 s.** 50 series of `scada` took 2.7 to 3.0 s on 8 cores, in a cluster that was reading the store for other work too. 15 took 1,550 requests and 81 MB, so 200 would take about 21,000 and 1.1 GB.
 
 The nodes keep 5% of their disk for `scada`, and 9.4% for a year of `uneven`. Warm dashboards of the last day had medians of 16.7 to 17.6 ms beside offloaded history. [The journal](../almanacs.md) has sparser series, and the figures before.
+
+## The published figures
+
+`run` stands for `go run -C experiments`.
+
+### The peak, as published
+
+[The whole job](../../docs/internals/benchmarks.md#the-whole-job) ran three times on eight machines of 4 cores, at `e19392ff`, by `wholejob --size full`. 40,000 turbines post 3 million points a second.
+Users open 70 dashboards a second, with bursts of 700 more, over 90 days of history that comes from disk. All 4,021 checked series were exact.
+
+| Waits are p99, in ms | Three runs | Target |
+|---|---|---|
+| 200 series of 90 days, classic | 800, 930, 770 | 1,000 |
+| The same, with a node paused | **1,700**, 970, **1,700** | 1,000 |
+| An hour or a day, also with a node paused | **230, 250**, 200 | 200 |
+| Any range on the grid, likewise | 130, **420, 220** | 200 |
+| Failed dashboards, of about 15,000 | 0, 0, 0 | 0 |
+| A post, if each turbine posts every 4 s | **330, 610, 360** | 250 |
+| A post, if each posts every second | **1,300, 1,300, 850** | 250 |
+| Seconds to catch up after all nodes pause for 10 s | 10.5, 9.5, 12.1 | 20 |
+
+**Beside posts of every second, the widest dashboards waited 2.9 to 6.8 s.** While and just after all nodes were paused, 109 to 230 dashboards failed, which the table leaves out.
+The healthy nodes used 7.1 to 7.6 cores, and the virtual network took up to a quarter of each machine. Each point cost 14.5 bytes between failure domains, or 41 to 43 with seals, merges and dashboards.
+
+#### Beside release 0.5.0
+
+```sh
+run ./wholejob --binary PROGRAM --dir DIR --period 16s --periods healthy,one-paused,grid-one-paused,every-second,all-paused
+```
+
+This is three quarters of that load, on six nodes of 4 cores on the quiet host, whose lack of a network flatters the waits. `a0d3b1f0` and 0.5.0 ran three times in turn, and all 3,048 checked series were exact. The widest class has so few dashboards that its p99 is its slowest.
+
+| Waits are p99 in ms, also with a node paused | 0.5.0 | 0.6.0 | Target |
+|---|---|---|---|
+| 200 series of 90 days, classic | 3,000, 2,900, 3,500 | 610, 880, **1,100** | 1,000 |
+| An hour or a day | 500, 450, 510 | 86, 64, 110 | 200 |
+| Any range on the grid | 240, 130, 120 | 68, 61, 48 | 200 |
+| Failed dashboards, of about 5,500 | 73, 19, 13 | 0, 0, 0 | 0 |
+| Posts of every 4 s | 870, 580, 440 | 220, 200, 240 | 250 |
+| Posts of every second, with no node paused | 13,000, 6,100, 7,500 | 220, **260, 260** | 250 |
+| Seconds to catch up after all nodes pause | Not in 25, 20.2, 20.7 | 5.3, 5.7, 5.4 | 20 |
+| Dashboards that failed around that pause | 281, 278, 259 | **37, 43, 31** | |
+| Cores in use | 11.5, 11.7, 10.1 | 6.9, 6.4, 6.2 | |
+
+#### Ten million series
+
+`wholejob --size next` ran twice at that commit, on 18 machines of 8 cores in three zones. It has 10 million points and 300 dashboards a second, and bursts of 2,000 that mostly show one farm.
+None of 93,275 dashboards failed, and all 1,738 checked series were exact.
+
+| p99 in ms; the target for dashboards is 1,000 | An hour | A day | 200 series of 30 days | Posts |
+|---|---|---|---|---|
+| Classic | 150, 190 | 250, 260 | **1,500, 1,300** | 410, 560 |
+| On the grid | 180, 170 | 180, 160 | 190, 250 | 500, 480 |
+| Classic, as a zone is lost | 560, 770 | 550, 830 | **3,800, 4,600** | **1,100, 1,900** |
+| On the grid, as its replicas are rebuilt | **1,800, 2,000** | 760, 850 | 970, **1,200** | **1,400, 2,100** |
+
+The [bottleneck](next-target.md) is the six nodes that hold the popular farm.
+
+### Writes
+
+```sh
+run ./waysin -binary PROGRAM -tls -devices 6000 -steady -warm-up 30s   # also -each 40, and -each 27 -format remote1
+run ./waysin -binary PROGRAM -tls -devices 200 -backfill 80m -fleet scada
+```
+
+Three nodes share four or five cores of the quiet host, with TLS and a token. The CPU time is that of all three, and includes a last seal. **Only the backfills run long enough to merge.**
+Each run reads about 200 series back. Figures are the medians of three runs in turn, at `a0d3b1f0`, with their ranges.
+
+| Thousand points for a CPU-second | 0.5.0 | 0.6.0 | Gain | Target |
+|---|---|---|---|---|
+| Posts of one device, every second | 189 (161-193) | 535 (499-599) | **2.8** | 3 |
+| Collectors of 40 devices | 324 (288-331) | 694 (663-764) | **2.1** | 2.5 |
+| Prometheus remote write | 271 (245-278) | 630 (600-643) | **2.3** | 2.5 |
+| A backfill of `scada` | 691 (623-778) | 1,416 (1,335-1,441) | 2.0 | 2 |
+| A backfill of `wide` | 1,033 (834-1,053) | 1,408 (1,277-1,460) | **1.4** | 2 |
+| The same, shuffled | 160 (138-173) | 965 (817-968) | 6.0 | |
+
+A shuffled backfill costs 1.5 times an ordered one, and the target is 3 at most. **A write's median wait is 15 to 30 ms longer than in 0.5.0**, at 71 to 89 ms, and up to a quarter more bytes go to the disks.
+
+**VictoriaMetrics 1.151** got the same requests, by `-victoria PROGRAM`. It keeps one copy and does not sync before it answers, so it took turns with one node, at `dafa8cbd`.
+
+| Thousand points for a CPU-second, medians | Posts | Collectors | Remote write | `scada` | `wide` | Shuffled |
+|---|---|---|---|---|---|---|
+| VictoriaMetrics | 212 | 368 | 407 | 964 | 907 | 817 |
+| One node | 962 | 1,475 | 1,367 | 2,155 | 2,381 | 1,350 |
+
+**It answers far sooner**, in 1 to 8 ms against 67 to 95. It also takes less memory, and a backfill writes a seventh to a twelfth as many bytes.
+
+**A million live series fit in 4 GiB**, which is the target: three nodes of 1,365 MiB stored 1.25 million points a second, in [three runs](../million-series.md) at `d33b5771`. But 2% of the posts had to be sent again, and **the cluster did not catch up after a pause of 10 s**.
+
+### One dashboard
+
+```sh
+run ./compare/builds --dir DIR --history 91d --rounds 3 OLD NEW   # also --series 240 with --cache, --grid or --functions
+```
+
+Six nodes of each release share 16 cores of the quiet host, and answer the same requests for 200 to 240 `scada` series in turn. Figures are the medians of three rounds, at `d6941a33`. Charts were checked against the reference, and aggregates against each other.
+
+| CPU ms of all nodes | 0.5.0 | 0.6.0 | Wait in 0.6.0, ms |
+|---|---|---|---|
+| Classic, cached: an hour | 29 | **35** | 17 |
+| A day | 92 | 93 | 30 |
+| 90 days | 448 | 448 | 105 |
+| Classic, from disk: an hour | 48 | 32 | 10 |
+| A day | 115 | 87 | 25 |
+| 90 days, with a cache of 16 MiB | 2,685 | **1,509** | 400 |
+| On the grid: 7 days, anywhere in the history | 22 | **25** | 14 |
+| 90 days, charted before | 26 | 11.5 | 8 |
+| Count, mean, lowest and highest of 1,440 windows | 229 | **279** | 128 |
+| Last values | 11 | **14** | 7 |
+
+The target for 90 days from disk is half of 0.5.0's CPU, and **it takes 56%**. On two cores, 30 days of 60 series took **89%**. On one node, 200 lines of [the grid](../kept-lines.md) take 8 to 10 ms if they were charted before and **26** if not, against targets of 10 and 20.
+
+[Formulas](../scans.md) over a day of 200 turbines, or 90 days of four, answer within 200 ms, against a target of 1 s. They take **2.5 to 11.8 ns** of CPU for each input point, against 5. That is one run of `BenchmarkFormulas` on three busy cores, at about `0453ba3a`.

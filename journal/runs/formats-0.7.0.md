@@ -62,7 +62,24 @@ At `4aa7d487`, all 268 scripts of `bugs` and `faults/nodes` ran, six at a time o
 | `new_node_takes_live_identity` | `status` failed in its set-up, 3 s after a node had moved | Passed |
 | `named_token_overloaded_after_restart` | Its set-up found the starved cluster refusing the load | Passed |
 | `recheck_after_overlap` | A file that the store had lost was not mended. Its later backups uploaded new files, so we take it that the cluster had merged that one away | Passed |
-| `known_k17_posts_never_catch_up`, `woken_node_stalls_the_others` | They need five and eight cores | RERUN |
+| `known_k17_posts_never_catch_up`, `woken_node_stalls_the_others` | They need five and eight cores | Both passed on eight, at `3a4178ba` |
+
+## The soak
+
+At `e0dee513` it ran its 24 rounds on eight cores, whose idle time other jobs took. No request failed, and no answer was wrong. But **it failed its rule on leaks, and that is not traced.**
+
+| Lowest in a round, on the highest node | Round 2 | 8 | 12 | 13 | 16 | 20 | 24 |
+|---|---|---|---|---|---|---|---|
+| Heap, MiB | 125 | 188 | 188 | 181 | 191 | 202 | 200 |
+| Resident, MiB | 295 | 510 | 550 | 539 | 537 | 573 | 568 |
+| Mappings | 201 | 215 | 223 | 271 | 271 | 272 | 272 |
+
+From the second third to the last, one node's lowest went from 365 to 505 MiB resident, and from 201 to 272 mappings. The other four, and every heap, kept to the rule.
+The mappings rose in one step and then stayed for twelve rounds, which looks more like new threads than like a leak. But that node's own rounds were not printed, and its log shows nothing unusual then. A failed soak now prints each node's.
+
+## The README on two cores
+
+At `3c265316`, in a fresh clone with an empty build cache, the demo was up after 170 s and answered its `psql` line. The four commands of "Your own data" worked, and `make quick` then passed in 179 s. The whole `go test`, and an installed build, were not run there.
 
 ## Exports that disagreed
 

@@ -26,7 +26,7 @@ All 1,057 checked series were exact.
 
 Does the balancer come to rest, and do the widest charts get the idle cores?
 
-Two runs at `e19392ff` are in [performance.md](../../docs/performance.md#the-peak). No dashboard is refused any more, and the slow ones that we looked at were admitted within 0.1 ms. What is left:
+Two runs at `e19392ff` are in [the published figures](figures-0.6.0.md#the-peak-as-published). No dashboard is refused any more, and the slow ones that we looked at were admitted within 0.1 ms. What is left:
 
 - **The popular farm's cell.** In a burst its busiest nodes were 11 to 17% idle, and most other nodes over 50%. The longest calls of eight slow charts, drawn at random, all went to two of its nodes. One of those also lost a third of its time to its host. With a zone gone, four nodes serve that farm. A burst of 5 s is too short for the balancer, so other cells could help only by reading from this one.
 - **Rebuilding replicas.** From 28 s after the loss, all 36 groups copy their states at once, and even an hour's chart waits 2 s. We did not try pacing that.

@@ -27,7 +27,7 @@ So they were worse than on one host, and not better.
 
 Do they hold on the same kind of machines? One host did not show these faults.
 
-They ran at `e19392ff`, with eight generators, and [performance.md](../../docs/performance.md#the-peak) has their figures. Both faults were gone. But these were other machines, whose hosts withheld only 1 to 5%, and once 11%. Posts alone took 2.2 to 2.5 cores, where they had taken 5. So we cannot say how much of the gain is the code's.
+They ran at `e19392ff`, with eight generators, and [the published figures](figures-0.6.0.md#the-peak-as-published) has their figures. Both faults were gone. But these were other machines, whose hosts withheld only 1 to 5%, and once 11%. Posts alone took 2.2 to 2.5 cores, where they had taken 5. So we cannot say how much of the gain is the code's.
 
 In the third run on the grid, the posts of most seconds had a p99 of 130 to 190 ms. Three seconds had 330 to 580.
 
