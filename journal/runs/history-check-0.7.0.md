@@ -114,7 +114,7 @@ A third model that wrote none of the code checked what came after `e0dee513`. It
 | Writes are durable, atomic and strictly serializable. Dashboards are exact, fresh, of one snapshot, and whole or an error that names its ranges | The checker as it was |
 | With one node down no other request fails, also while its copies are rebuilt at a pace. A query is refused only for the work before it | The same, with `dead` and `wipe`, and rushes of 30 or 40 charts. The pace itself was not measured |
 | Helpers change no answer | Run 5, in which they sampled at least 878 series. They were [taken out](../helpers.md) afterwards |
-| A seal of only late devices changes no answer | **Not reached** in run 7, by its counts. `-seal 0` has since had replays for that |
+| A seal of only late devices changes no answer | Run 7 did not reach it. Run 8 did, with replays and no seals on request |
 | Leaves and sieves of any form give exact charts | The profiles `long` and `steps`. Which forms they had was not counted |
 | `where`, `energy` and tallied windows are exact | The oracle's rationals. Run 7 reached every statement of `fold/tally.go` |
 | A statement is exact, fresh, of one snapshot, and whole or an error | Rows, pushed and unpushed aggregates and `lttb` go in the record as reads, also from prepared statements and slow cursors. Eight scans of growing series must agree |
@@ -139,6 +139,7 @@ All had `-everyleft`, and six cores of a busy host unless they say otherwise.
 | 5 | `796f108f` | `long`, 12 nodes, `-place team -rush 30`, 2.5 min | 15 | 55,869 | 7,749 | Passed |
 | 6 | `a01c639a` | `steps`, backups, 2 min | 12 | 45,492 | 10,273 | Passed |
 | 7 | `a01c639a`, with `-cover` | `live`, 3 nodes on two cores, 2.5 min | 10 | 56,436 | 7,472 | Passed |
+| 8 | `10fcb285`, with `-cover` | `quiet`, `-seal 0`, four cores, 35 s | 7 | 14,354 | 3,300 | Passed |
 
 Run 4 had the five faults of `planted-sql-and-rules.patch` at once, and each showed under its own name: scans with no snapshot, SQL with the admin's token, deletes that leave no mark, alerts that never close, and an hour that is 1 ns too long.
 Its one wrong count of replays came from those scans, and went when the record was checked without SQL. No fault was planted in the hold on expiry, or in a failed scan.
@@ -148,6 +149,11 @@ Its one wrong count of replays came from those scans, and went when the record w
 | Commit | Command | Result |
 |---|---|---|
 | `a01c639a` | The losses of power as above, on four cores | **Failed**, with nothing lost or wrong. The cores were saturated, with charts at a median of 250 to 700 ms. After the second `old-disk-in-power-cut`, one gateway refused charts as `overloaded` for 24 s, though the median had fallen under 270 ms after five. It broke two rules 523 times. Why that gateway kept on is not traced |
+| `10fcb285` | `local --tls --tmpfs --port 11000`: the overloads | **Failed** on times. A bystander waited 1.03 to 1.58 s five times, in `backfill` and `flood-and-kill`, and the p99 of `flood` was 3.2 s. That resembles [the open bug](../bugs/k24_k26_first_wave.md). No earlier build was run beside it |
+| `10fcb285` | The same: the other faults | **No verdict.** It ended in `backup`, where the restored cluster did not start. With `--port`, that takes ports which moved nodes have, as `rig/backup.go` leaves out `spent`. So `refusals` and all later faults did not run. Judging the record was stopped after six minutes, at 11 GiB |
+| `fbe54ca2` | `scripts/rolling-upgrade.sh`, from 0.6.1, back, and up for good | Passed |
+
+The nodes had recovered from each fault before `backup`, but took 49 s after `deleted-slices` and 73 s after `truncated-slices`. The backup had 30,793 files. Neither was compared with an earlier build.
 
 ### A second reading
 
