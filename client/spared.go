@@ -20,6 +20,8 @@ type SparedMove struct {
 	Labels map[string]string `json:"labels,omitempty"` // an empty value removes the label
 	// DueBy, if not zero, adds the values that will be spared once the cut-offs count back from that time.
 	DueBy int64 `json:"due_by,omitempty"`
+	// Ahead moves none, and only tells the new series up to when they have lost points, which rules must know before any point comes.
+	Ahead bool `json:"ahead,omitempty"`
 }
 
 // Spared is the series and the time of such a value.

@@ -428,6 +428,7 @@ paths:
                 labels: {type: object, additionalProperties: {type: string}, description: An empty value removes the label.}
                 due_by: {type: integer, format: int64, description: Also take the values that will be spared once the cut-offs count back from this time.}
                 dry_run: {type: boolean, description: Only list the values' series and times.}
+                ahead: {type: boolean, description: "Move none, and only tell rules which windows of the new series are final. It comes before a step's points."}
       responses:
         "200":
           description: So many values, whose own times lie in the range, have moved.

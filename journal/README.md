@@ -98,6 +98,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [full-ingest](full-ingest.md) | Log series' IDs, checkpoint after seals, and keep bursts of upkeep apart |
 | [posts](posts.md) | Small buffered writes share a tick of one clock |
 | [pacing](pacing.md) | The tick is as short as the busiest node has cores for |
+| [tick-for-batches](tick-for-batches.md) | The tick stays long while most posts are batches |
 | [one-loop](one-loop.md) | One loop for a node's rounds would still cost 5 to 9 ms a round. Not built |
 | [reused-segments](reused-segments.md) | The log writes over its old segments, with a key in each checksum |
 | [checkpoints-after-seals](checkpoints-after-seals.md) | Heads count eight times, so a checkpoint follows a seal |
@@ -243,9 +244,12 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 
 | Entry | What was run |
 |---|---|
+| [release-0.7.0](runs/release-0.7.0.md) | The soak, upgrades, scripts, README and mutants of release 0.7.0, with the runs that failed |
 | [formats-0.7.0](runs/formats-0.7.0.md) | A live week, posts and backfills with the formats of version 7, beside 0.6.1 |
 | [writes-0.7.0](runs/writes-0.7.0.md) | Collectors, remote write, Arrow, backfills and memory beside 0.6.1, and one node beside VictoriaMetrics |
 | [reads-0.7.0](runs/reads-0.7.0.md) | What a dashboard costs beside 0.6.1, from disk and warm |
+| [sql-beside-changes](runs/sql-beside-changes.md) | SQL while points are moved, offloaded and restored, and in an upgrade |
+| [faults-0.7.0](runs/faults-0.7.0.md) | The project's check on release 0.7.0: power loss, every fault and the overloads |
 | [fixes-0.7.0](runs/fixes-0.7.0.md) | The scripts of known bugs after the fixes of 0.7.0, and what those fixes cost |
 | [history-check-0.7.0](runs/history-check-0.7.0.md) | The independent checker's runs, its extensions, and what it did not check |
 | [new-seeds-0.7.0](runs/new-seeds-0.7.0.md) | The fault tests on 30 new seeds each, and two faults of tests |
@@ -254,6 +258,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [suspicions-0.6.1](runs/suspicions-0.6.1.md) | Each fault that was suspected in 0.6.0 or its fixes, and whether it showed |
 | [mutants-0.6.1](runs/mutants-0.6.1.md) | A third of the mutants, and why each survivor lived |
 | [new-seeds-0.6.1](runs/new-seeds-0.6.1.md) | The simulated fault tests on new seeds, and what each failure was |
+| [figures-0.7.0](runs/figures-0.7.0.md) | Every run behind the figures of release 0.7.0, beside 0.6.1 and other systems |
 | [figures-0.6.0](runs/figures-0.6.0.md) | Every run behind the figures of release 0.6.0, beside 0.5.0, ClickHouse and VictoriaMetrics |
 | [next-target](runs/next-target.md) | Ten million series on eighteen machines |
 | [whole-job-0.6.0](runs/whole-job-0.6.0.md) | The peak load on eight machines, run by run |

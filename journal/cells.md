@@ -84,6 +84,27 @@ Two changes lie between the runs, and were not measured apart. The cluster of 48
 Those are from the first run, but for the disks. There the fullest had 1.22, with replaced files still on it. In the second, the node that was to be paused and lost missed its cue, and a third try waited in vain for the lost machine.
 So a repair ran there only by hash: 273 MiB in 1.7 s, of which the busiest sender sent 29%. On one host with 24 nodes in cells, a lost node's 25 MiB took 0.9 s. The busiest sender sent 54%, and the busiest of ten takers took 26%.
 
+### Again, for 0.7.0
+
+**The question.** A dashboard now takes less CPU, so messages weigh more, and the choice of a series' replica has changed. Do 48 machines still answer 85% of what eight clusters of six do? The runs above were single ones.
+
+`e02c1bdd` ran with the same sizes and `-trials capacity -period 15s`. The small clusters and the large one took turns on the same machines, twice; there was no time for a third pair.
+No request failed, and one line each of 64 answers in each period matched the reference. The hosts withheld 8 to 10% of the nodes' cores, and 38 to 48% of the worst machine's.
+
+| Dashboards/s (CPU ms, calls) | `lttb`, one farm each | Mixed | Grid, one farm each | Mixed |
+|---|---|---|---|---|
+| Eight clusters of 6 | 1,235 (47, 7) | 1,102 (52, 7) | 5,879 (5.1, 1.0) | 5,429 (5.7, 1.2) |
+| 48, by farm | 1,145 (48, 6) | 976 (55, 15) | 4,669 (6.1, 1.0) | 4,446 (7.1, 3.2) |
+| Eight clusters of 6 | 1,206 (47, 7) | 1,206 (48, 7) | 6,181 (5.3, 1.0) | 6,104 (5.6, 1.2) |
+| 48, by farm | 1,108 (50, 5) | 888 (59, 15) | 4,720 (5.9, 1.0) | 3,933 (7.4, 3.1) |
+| Of linear; the aim is 85% | 93%; 92% | 89%; **74%** | **79%; 76%** | **82%; 64%** |
+
+**Only `lttb` of one farm meets the aim in both pairs.** The shares are lower than the 77 to 105% above, and like the 74 to 132% of the first run they come from few periods. No earlier release ran on these machines, so we cannot say whether the product or the hosts have changed.
+On the grid the nodes used only a third of their cores, so its rates are set by waits. A starved machine slows one small cluster, but holds up every generator of the large one. We suppose that this is much of the gap, and did not test it.
+The fullest of the 48 disks held 1.12 times the mean. The popular farm, the repair and placing by hash were not run again.
+
+A first try hung: the 48 nodes were started again at once, while their generators still waited for them to stop.
+
 ## Turning it on
 
 At first each round had four givers and nearly all groups as takers. On 96 nodes that shared three cores, with 153 million points, it was stopped unfinished twice. At least 18 requests failed, and the slices grew from 1.3 GB to 3.9 and 7.1. We suspected the takers' copies of their states, but on 24 nodes those were only 16% of the growth:

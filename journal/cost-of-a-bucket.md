@@ -77,6 +77,33 @@ At 90 days the sampler's dearest signals now take these multiples of a noisy one
 - **Counters, sentinels and the real machine tool** search the pyramid, whose hulls have about 250 points in a bucket.
 - **Ten-minute series pay for their 40 pieces.** With a sieve in every long run the time did not move. Hulls are a fifth, and each piece decodes its first page for three questions.
 
+## A last look for local gains
+
+We profiled six real nodes at `357f716c` with AVX2, warm and with 12 MiB of cache, from an hour to 20 years. Allocation, copying and repeated work were not where the time went.
+
+| Share of the nodes' CPU, % | A day | 90 days | 90 days from disk |
+|---|---|---|---|
+| The dearest function of ours | 9, the skim | 12, unpacking groups | 8, the same |
+| All of `memmove` | 1.3 | 3.3 | 3.3 |
+| Allocating and collecting, with eight dashboards at once and 40 MiB of cache | 3.4 | | 5.0 |
+
+One case stood out. On a level, all points tie, so each bucket first failed in floating point. It was then straightened or, with uneven times, settled by itself. Now a bucket before a level one is picked by comparisons alone.
+
+| Change | Signal | By itself, in the sampler | All of the mix |
+|---|---|---|---|
+| Buckets before a level take no arithmetic | An hour: quantised; clamped; clamped and jittered; steps | 0.71; 0.85; 0.50; 0.58 | 0.82 to 0.83 |
+| | A day of irregular steps | 0.39 | 0.93 to 0.95 |
+| Narrow buckets are counted 16 at a time | An hour | 0.95 to 1.01 | 0.98 |
+
+Those are two pairs of runs, on a seed that we had not tuned to. In the nodes, with JSON and equal answers, five rounds in turn with `357f716c` gave the following. The host was several times overloaded.
+
+| An hour | A day | 7 days | 30 days | 90 days |
+|---|---|---|---|---|
+| **0.92** (0.90 to 0.94) | **0.95** (0.94 to 1.00) | 1.03 (0.96 to 1.08) | 0.98 (0.94 to 0.99) | 1.00 (0.97 to 1.03) |
+
+So the long ranges' targets stay missed, and no local change will meet them. Two leads remain. Irregular steps at 30 days are decoded whole in 2.0 ms, where their pyramid takes 1.1 ms for three times the points, but the pyramid needs more reads.
+And where more tasks wait for the disk than the pool keeps scratch memory for, making that anew is much of what a cold chart allocates.
+
 ## Options that lost
 
 | Option | Why |
@@ -84,6 +111,7 @@ At 90 days the sampler's dearest signals now take these multiples of a noisy one
 | Marks and proofs in tight Go: `experiments/lost/marks-in-tight-go.patch` | 0.85 to 1.00. The compiled loops had twice the instructions that we had counted |
 | Blocks twice as long | 0.87 to 1.56 in the sampler, and 2.6 times the reads for vague means |
 | Keeping any sieve that spares the pyramid | Only irregular steps gained, 0.41 and 0.71. Their files grew by a fifth and their reads doubled, and real nodes gained nothing at 90 days |
+| A skim passes all its straight buckets in one loop: `experiments/lost/straight-buckets-in-a-row.patch` | 0.87 for a day of a steady counter, which is the cheapest signal, and 1.00 for the mix |
 | Not copying a page's details | 0.98 to 1.01 |
 | Details outside their page's checksum | Not built. It would spare 45% of a page's bytes, but on paper each opened detail then waits as long for memory |
 | A skim in 16-bit lanes | Not built. By a count of instructions it gives 0.7 on half of the mix, for a second decoder, a second search and their proofs |

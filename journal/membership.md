@@ -53,3 +53,8 @@ committed positions then go into the first snapshot of the new control group, wh
 | Nothing, and the process has no `--name` | The member that is at its address now, if that was named for an address. Otherwise it is new, and is named for its address, with `-2` added if that name is taken. |
 | A damaged `topology`, and no `runs` | The member that an empty directory would be. It cannot join as a new one. |
 | A log, and neither file | Refused. If the log has nothing, the directory counts as empty. |
+
+### Members that have been removed
+
+A removed member's calls are still answered, since that is how it finishes its requests and learns of its removal. Its Raft messages are refused.
+A node that joined unknown to an override's survivors cannot be named, and exits as a removed node when it reaches them.

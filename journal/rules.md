@@ -67,10 +67,27 @@ Beside VictoriaMetrics 1.79 and vmalert, which keep one copy, with windows of a 
 - Clocks that jumped ahead and came back left an episode's end in the future, and once sent Alertmanager an end seven years ahead.
 - In one seed of splits an alert stayed open in Alertmanager. A deposed leader's resend would do that, so notices now have the writes' lease, and a new leader repeats each end for 15 s.
 
+## Work and finality outside the group
+
+The first build lost three things when points left their group, and listed them as limits. Each had a test that failed on every seed before its fix. The losing options were reasoned about, and not built.
+
+| The rule | How | What lost |
+|---|---|---|
+| A copy expires only what its giver has | `Align` brings the giver's cut-off in each pass. It may go back only while the copy is empty | Waiting until the giver holds nothing back: never, if windows are longer than the retention |
+| A standby expires no window that its backup has yet to store | One flag in the backup, and the standby's clock then stands at the earliest time | Always doing so with rules: a tombstone for each series in each round. Calling the retention suspended: it would stay so after a promotion |
+| A backup has every erasure that rules had not followed at its snapshot | The group keeps them while that index is readable, and the restored group hands them over as after a transfer | All marks: with alerts, nearly every device has one in every round. Dropping each result that has no points: a final one has none either. Waiting for the rules: one may be stuck |
+| A window that has lost points stays final while it has results | A trace for each series, which moves as spared values do | One time for the group: it would freeze series that have lost nothing. Keeping the spared value: a dead device's formulas would change with an unrelated rule |
+
+Traces that stay for good would fill the index where devices come and go, and leave no way to load a device anew. So the leader drops one whose results are gone.
+
+We had guessed that running the tests of faults with splits, and then with transfers, covered both. The first seeds with both at once found that [rules skipped half of a placed cluster's devices](bugs/rules_skip_placed_devices.md).
+The mutant `rules-held-value` had timed out because the test of faults never noticed it, and so ran on for 5,000 seeds. It now has a test of its own.
+Four of the new mutants survived at first. One test's proxy waited for the wrong path, and another gave its standby only the backup that a restore brings.
+
 ## Left
 
-- A backup has no marks, and a standby holds no expiry back. The [reference](../docs/reference/rules.md#limits) says what follows.
+- While a backup holds expiry back, its standby erases by tombstones what the source has expired. That cost is not measured. Nor is that of traces, each of which keeps a dead series in the index.
 - A device on which the condition holds is queried in every round, so a storm of alerts costs what all devices did before the screen.
 - A first pass takes all of its turns, a quarter of a node's cores or at least one, and does not give way to charts.
-- Marks and open alerts are not counted in a group's memory. A device has at most 48 marks for each rule.
-- The history check on real processes has no rules.
+- Marks, erasures and open alerts are not counted in a group's memory. A device has at most 48 marks for each rule.
+- History gets no time while changed points fill every round.

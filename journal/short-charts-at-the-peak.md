@@ -1,6 +1,6 @@
 # Why a short chart waited at the peak
 
-Status: current. [load.md](../docs/internals/load.md) has the rules, and [benchmarks.md](../docs/internals/benchmarks.md#the-whole-job) the job.
+Status: current. [load.md](../docs/internals/load.md) has the rules, and [benchmarks.md](../docs/internals/benchmarks.md#the-experiments) the job.
 
 ## The problem
 

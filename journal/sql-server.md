@@ -52,6 +52,8 @@ What stands in the way is that all 40,000 cross to be sorted. The node would hav
 
 ## What real clients needed
 
+The versions were psql 15.18, pgx 5.14.1, psycopg 3.2.3, SQLAlchemy 2.1.4 and 2.0.50 on psycopg and 1.4.46 on psycopg2 2.9.5, JDBC 42.5.5, ODBC 13.02 through pyodbc, ADBC 0.11.0, and Superset 4.1.2 through its API.
+
 No statement is recognised by its text. Once the catalogue had PostgreSQL's columns, psql's `\d`, ODBC and Superset worked at once. The others needed these.
 
 | Client | Needed |

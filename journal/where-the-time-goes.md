@@ -5,7 +5,7 @@ Status: current.
 
 ## How it was measured
 
-`wholejob` ran on virtual machines, whose traffic goes through tunnels that use their cores. [benchmarks.md](../docs/internals/benchmarks.md#the-whole-job) describes the load.
+`wholejob` ran on virtual machines, whose traffic goes through tunnels that use their cores. [benchmarks.md](../docs/internals/benchmarks.md#the-experiments) describes the load.
 Waits are the clients', failed requests included. Cores come from `/proc`, each second. The parts of a wait come from the gateways' logs, and the shares of CPU from profiles of all nodes.
 
 ## The lean target, at `e0dee513`
@@ -109,7 +109,7 @@ Eight other machines, with AVX-512, ran these in this order. **The target is sti
 
 \* A host starved one generator of dashboards, whose requests are counted all the same. Without it, the first of these had 560, 810, 690, 510, 1,000, 740 and 1,300.
 
-The runs are less alike than we wanted. The generators were changed after the third, and the starved one was taken off dashboards before the last. A class has about 90 dashboards in a period, so its p99 is its slowest one.
+[Later runs](#the-lean-target-for-070) replace these, which are less alike than we wanted. The generators were changed after the third, and the starved one was taken off dashboards before the last. A class has about 90 dashboards in a period, so its p99 is its slowest one.
 The newer builds ran on a history that `76c7f6a3` had loaded, in 584 s against 0.6.1's 645. That build ran once itself, with a tick of 48 ms beside dashboards: healthy, its worst class had 610 ms and its posts 85/240. One dashboard timed out, on a starved generator.
 **Posts show no gain over 0.6.1.** In the last run one node lost half of its cores to its host, and both posts and cuts took longer.
 
@@ -123,6 +123,86 @@ Half of the nodes, 90% and all had drained that healthy burst after 5.09, 5.18 a
 
 **What stands in the way.** No one wait is most of the healthy tail now. A wide board takes four or five rounds, each as slow as its slowest node, and then 48 ms or more to send.
 A burst still takes three times the cores of its limit: at `4ef0bc8c` leaves were 21% of the profile, plans, stitching and messages 20%, sieves 14% and reading files 10%. Whether quiet hosts would meet 400 ms is not known.
+
+## The lean target for 0.7.0
+
+**The questions.** Do posts wait 250 to 560 ms at p99, and cuts 39 ms, because of the tick's pacing or because hosts starve machines? And what does the release give in turn with 0.6.1, if all six runs are alike?
+One host cannot say, as it cannot hold the nodes beside their generators. The least that can is eight machines for the nodes and ten for the generators.
+
+Before each of the two series below, we kept 18 machines out of 24 to 26, mostly by how little their hosts withheld in 30 s of half load. The worst had lost over 30%. That helps only in part, as the starving moves from one machine to another.
+
+### Posts and cuts, at `357f716c`
+
+The builds ran in this order. Two had a shorter tick beside queries, by `experiments/lost/tick-of-48-beside-queries.patch`. Each run had two healthy periods. No request failed.
+
+| Longest tick, ms | Worst class's p99, ms | Posts' p50 in each period | Their p99 | Mean cut, up to 90% | Cores in a burst; after it | Withheld cores |
+|---|---|---|---|---|---|---|
+| **96** | 330 | 99; 95 | 220 | 12.6; 7.4 | 12.5; 6.0 | 2.0 |
+| 48* | 460 | 84; 80 | 240 | 8.3; 6.8 | 14.1; 7.2 | 3.9 |
+| 24* | 510 | 54; 76 | 230 | 6.7; 18.6 | 14.4; 8.9 | 4.9 |
+| 48 | 300 | 66; 67 | 160 | 4.2; 5.0 | 13.0; 6.8 | 1.9 |
+| 24 | 460 | 44; 52 | 190 | 5.7; 8.0 | 15.9; 8.6 | 2.3 |
+| **96** | 430 | 92; 110 | 210 | 6.5; 5.9 | 13.6; 6.3 | 2.1 |
+| 48 | 620 | 72; 84 | 220 | 7.0; 9.9 | 14.1; 7.2 | 2.9 |
+| **96** | 480 | 95; 120 | 240 | 7.6; 6.6 | 14.1; 6.5 | 2.6 |
+| 48 | 610 | 74; 70 | 210 | 6.9; 6.7 | 15.6; 7.1 | 2.3 |
+
+\* These two failed their checks, with 78 and 137 series that lacked points. The fault was the harness's, as told below. The other seven had 7,178 series, all exact.
+
+The last two runs went on to kill a node and rebuild it. The worst class then had 620 and 530 ms on the tick of 96, and 700 and 1,100 on that of 48.
+
+- **The cut's 39 ms came from a starved node.** The pacing is as it was then, and cuts took 6 to 13 ms. In that earlier run the first node lost 2.1 of its 4 cores, and the cut fell to 12 ms as that fell to 0.8.
+  Generators with quiet hosts saw posts of 460 and 540 ms too, so their own starving was not the cause. We suppose that this node led the control group, but the records do not say.
+- **The other 200 ms are the design's.** A post spends 80 to 100 ms at its gateway, of which half a tick is 48. And a quarter of the devices post within the same 50 ms of every fourth second.
+  On a tick of 24 ms, calm seconds had a p99 of 74 to 110 ms without that crowd, and 140 to 170 with it. So no tick that we tried meets 100 ms here.
+- **The tick stays.** One of 48 ms takes 30 ms off the median, and little off the p99. It costs about 0.7 cores, and dashboards were slower in two runs of three. After the first run we had thought it a clear gain.
+
+### What was wrong with the harness
+
+| Fault | Effect | Now |
+|---|---|---|
+| Generators ended 10 s before their nodes | Back to back, they filled in the history of the run before. Their own nodes then lacked 499 to 531 s, which is the time from the loading to that run's end | They wait for the nodes' end |
+| The time since the loading was filled in, and not sealed | Heads grew with every run, where real ones are at most ten minutes old. Over the runs above, a burst's traffic between nodes rose from 110 to 258 MB/s. The six runs of the section before had this too | It is sealed before the first post |
+| A class had about 90 dashboards in a period | Its p99 was the slowest one | Periods of one name are judged together, also across runs. A single run's fault still has only its slowest |
+| Starved generators were found by hand | | The report has each one's withheld time and waits. None is left out |
+
+### In turn with 0.6.1, at `e02c1bdd`
+
+All six runs had the same machines, with AVX-512, and `--periods healthy,healthy,healthy,paused,woken,replay,killed,dead,restarted`. The release ran on a history that `a195a30e` had loaded.
+**The target is missed by a little for dashboards, and by twice for posts.** None of 159,719 dashboards or 17.3 million writes failed, and all 13,428 checked series were exact.
+
+| Worst class's p99, ms | Healthy | Paused | Woken | Replay | Killed | Rebuilt | Started again | Posts, healthy | Cores in the healthy bursts | Read, MB/s | Withheld cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Target | 400 | 700 | 700 | 400 | 700 | 700 | 700 | 100 | | | |
+| 0.6.1 | 900 | 1,600 | 1,400 | 1,200 | 1,200 | 4,700 | 2,300 | 280 | 16.7 | 5,596 | 1.8 |
+| `e02c1bdd` | **420** | 700 | 640 | **1,700** | **1,100** | **820** | 690 | **190** | 13.2 | 3,195 | 2.8 |
+| 0.6.1 | 1,900 | 2,200 | 2,200 | 2,700 | 1,500 | 2,000 | 2,700 | 480 | 17.8 | 5,563 | 2.6 |
+| `e02c1bdd` | **480** | 540 | **730** | **650** | 700 | 510 | 450 | **200** | 14.2 | 3,406 | 2.1 |
+| 0.6.1 | 850 | 4,300 | 1,800 | 1,200 | 1,500 | 3,000 | 1,100 | 220 | 16.6 | 5,954 | 1.3 |
+| `e02c1bdd` | **470** | 360 | 330 | 400 | 510 | 480 | 530 | **200** | 13.5 | 3,083 | 1.8 |
+| 0.6.1, all three together | 1,400 | 3,000 | 1,900 | 2,600 | 1,500 | 4,600 | 2,500 | 360 | | | |
+| `e02c1bdd`, all three together | **460** | 610 | 670 | **650** | **760** | 700 | 580 | **190** | | | |
+
+| Posts' p99 in all three runs, ms | Paused | Woken | Replay | Killed | Rebuilt | Started again |
+|---|---|---|---|---|---|---|
+| Target | 500 | 500 | 100 | 500 | 500 | 500 |
+| 0.6.1 | 250 | 410 | **270** | 260 | 240 | 290 |
+| `e02c1bdd` | 200 | 220 | **260** | 370 | 310 | 280 |
+
+Posts beside a killed node, and its rebuilding, are worse than in 0.6.1. That comes from the first run, which had 480 and 470 ms; the others had 190 to 210. A post that went to the paused node waited for its device's timeout of 5 s, and is not in that column.
+In each run a host withheld 15 to 39% of one generator of posts, and in three 11 to 21% of one of dashboards. Their requests are counted. The replay's 1,700 ms came in a burst in which one node lost 60% of its cores.
+These figures do not compare with the section before's. 0.6.1's are better too, so we put the difference down to the harness and the hosts.
+
+| A dashboard's mean ms, at `e02c1bdd` | In all | Cut | Gateway | Retries | Transit | Queue for cores | Computing | Withheld | Disk | Encoding, sending | Series | Rounds |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Healthy, up to 90% | 30 | 5.3 | 1.7 | 0 | 12 | 0.5 | 2.4 | 0.5 | 1.7 | 5.4 | 60 | 3.0 |
+| Healthy, slowest 1% | 255 | 11 | 12 | 3 | 51 | 33 | 23 | 6 | 40 | 73 | 184 | 4.7 |
+
+**What stands in the way.** Boards of 200 series over 90 days set the healthy figure. They take 140 to 160 ms at the median and 460 at p99, against a limit of 64.
+The cores are no longer short: 13 to 14 of the 32 idle in a healthy burst. Half of a slow board's wait is transit and sending, through tunnels on machines of which the worst lost 8 to 36% of its cores in each burst.
+Next would come fewer than five rounds for a wide board, and answers smaller than 7.9 MB, which the grid already has. Whether quiet hosts would meet 400 ms is still not known. Posts would need a round of the logs so cheap that a busy cluster can keep a short tick, and quicker work on the crowd of every fourth second.
+
+The large target was not run again, and never beside 0.6.1.
 
 ## The large target, at `e0dee513`
 

@@ -14,6 +14,8 @@ rolling=(
   TestAClusterGoesBackAfterItHasMovedAsAWhole
   TestACopyCapturesNoUpgradedMember
   TestBackupsGoOnThroughARollingUpgrade
+  TestSQLAnswersThroughoutAnUpgrade
+  TestRulesBeginAfterARollingUpgrade
 )
 
 work=$(mktemp -d)

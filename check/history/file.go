@@ -3,8 +3,6 @@ package history
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"os"
 	"sync"
 	"time"
@@ -68,33 +66,3 @@ func (r *Recorder) add(e event) {
 
 // Close ends the record, and reports any event that it could not write.
 func (r *Recorder) Close() error { return errors.Join(r.err, r.out.Close(), r.file.Close()) }
-
-// Read loads a record.
-func Read(path string) (*History, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	in, err := zstd.NewReader(file)
-	if err != nil {
-		return nil, err
-	}
-	defer in.Close()
-	h := new(History)
-	for decoder := json.NewDecoder(in); ; {
-		var e event
-		switch err := decoder.Decode(&e); {
-		case errors.Is(err, io.EOF):
-			return h, nil
-		case err != nil:
-			return nil, fmt.Errorf("read %s: %w", path, err)
-		case e.Batch != nil:
-			h.Batches = append(h.Batches, e.Batch)
-		case e.Op != nil:
-			h.Ops = append(h.Ops, e.Op)
-		case e.Fault != nil:
-			h.Faults = append(h.Faults, e.Fault)
-		}
-	}
-}

@@ -23,7 +23,7 @@ func (s *strike) backUpAndRestore() error {
 	}
 	opts := local.Options{Binary: s.opts.Binary, Dir: filepath.Join(dir, "cluster"), Nodes: 2, Groups: []int{0, 5}[s.random.IntN(2)]}
 	if s.opts.Port != 0 {
-		opts.Port = s.opts.Port + 3*(len(s.nodes)+1)
+		opts.Port = s.portsOf(len(s.nodes))
 	}
 	restored, err := local.Start(s.ctx, opts)
 	if err != nil {

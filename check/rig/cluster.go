@@ -150,8 +150,11 @@ func (c *Cluster) ports(i int) (int, error) {
 	if c.opts.Port == 0 {
 		return child.FreePorts(3)
 	}
-	return c.opts.Port + 3*(i+c.spent), nil
+	return c.portsOf(i), nil
 }
+
+// portsOf is ports where the first is given. No process has the ports from those of the next node on.
+func (c *Cluster) portsOf(i int) int { return c.opts.Port + 3*(i+c.spent) }
 
 func (c *Cluster) secure(ctx context.Context) (err error) {
 	if err := c.command(ctx, "secure", "--out", c.keys(), "--host", "127.0.0.1"); err != nil {

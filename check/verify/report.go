@@ -59,6 +59,18 @@ type Window struct {
 	SlowestRead, SlowestWrite time.Duration
 }
 
+func newReport() *Report { return &Report{Checked: map[string]int{}, Broken: map[Rule][]string{}} }
+
+// add takes in the evidence and the findings of a board.
+func (r *Report) add(board *Report) {
+	for what, n := range board.Checked {
+		r.Checked[what] += n
+	}
+	for rule, cases := range board.Broken {
+		r.Broken[rule] = append(r.Broken[rule], cases...)
+	}
+}
+
 // Passed reports whether every promise was kept.
 func (r *Report) Passed() bool { return len(r.Broken) == 0 }
 

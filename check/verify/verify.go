@@ -6,7 +6,10 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/check/history"
 )
@@ -19,7 +22,7 @@ type cell struct {
 
 // board is the part of a history that concerns one board.
 type board struct {
-	*Report
+	*Report  // its own
 	id       int
 	batches  []*history.Batch      // in the order they were made
 	attempts map[int][]*history.Op // by batch
@@ -32,7 +35,7 @@ type board struct {
 // History checks every promise. If faultsKnown is false, the history does not list all faults, and failed
 // requests are not held against the cluster.
 func History(h *history.History, faultsKnown bool) *Report {
-	r := &Report{Checked: map[string]int{}, Broken: map[Rule][]string{}}
+	r := newReport()
 	ops := slices.SortedFunc(slices.Values(h.Ops), func(a, b *history.Op) int { return cmp.Compare(a.Call, b.Call) })
 	checkErrors(r, ops)
 	checkSheets(r, ops)
@@ -48,22 +51,31 @@ func History(h *history.History, faultsKnown bool) *Report {
 	if faultsKnown {
 		checkService(r, ops, h.Faults)
 	}
-	boards := split(r, h, onBoards)
+	boards := split(h, onBoards)
 	if len(boards) == 0 {
 		r.fail(Unfinished, "the history has no board")
 	}
+	var judges errgroup.Group
+	judges.SetLimit(runtime.GOMAXPROCS(0))
+	for _, b := range boards {
+		judges.Go(func() error { b.judge(); return nil })
+	}
+	_ = judges.Wait() // none fails
 	for _, id := range slices.Sorted(maps.Keys(boards)) {
-		b := boards[id]
-		b.findStored()
-		b.checkCharts()
-		b.checkOrder(b.checkWrites())
-		b.checkRetention()
-		b.stored = nil
+		r.add(boards[id].Report)
 	}
 	return r
 }
 
-func split(r *Report, h *history.History, ops []*history.Op) map[int]*board {
+func (b *board) judge() {
+	b.findStored()
+	b.checkCharts()
+	b.checkOrder(b.checkWrites())
+	b.checkRetention()
+	b.stored = nil
+}
+
+func split(h *history.History, ops []*history.Op) map[int]*board {
 	var rule *history.Fault
 	if i := slices.IndexFunc(h.Faults, func(f *history.Fault) bool { return f.Kind == history.Retention }); i >= 0 {
 		rule = h.Faults[i]
@@ -71,7 +83,7 @@ func split(r *Report, h *history.History, ops []*history.Op) map[int]*board {
 	boards := map[int]*board{}
 	get := func(id int) *board {
 		if boards[id] == nil {
-			boards[id] = &board{Report: r, id: id, rule: rule, attempts: map[int][]*history.Op{}, wholes: map[string]*history.Op{}}
+			boards[id] = &board{Report: newReport(), id: id, rule: rule, attempts: map[int][]*history.Op{}, wholes: map[string]*history.Op{}}
 		}
 		return boards[id]
 	}

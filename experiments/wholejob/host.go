@@ -39,7 +39,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	}
 	all, ctx := errgroup.WithContext(ctx)
 	script := sync.OnceValue(func() *bench.Script {
-		// Each generator fills in what has passed since the load. That is done here first, so it takes them no longer.
+		// What has passed since the loading is filled in here, so that the start can follow at once.
 		m := machines[c.Nodes]
 		_ = m.awaitReady(ctx) // if ctx has ended, so does the script
 		began := time.Now()
@@ -57,7 +57,7 @@ func (c *hostCommand) Run(ctx context.Context) error {
 	}
 	for _, m := range machines[c.Nodes:] {
 		all.Go(func() error {
-			cmd := m.command(ctx, self, "run", "--binary", m.Binary, "--dir", m.Dir, "--out", m.Out, "--machines", strings.Join(m.Machines, ","))
+			cmd := m.command(ctx, self, "run", "--current", "--binary", m.Binary, "--dir", m.Dir, "--out", m.Out, "--machines", strings.Join(m.Machines, ","))
 			for flag, value := range map[string]any{
 				"at": script().Start.Unix(), "size": m.Size, "index": m.Index, "port": m.Port, "nodes": m.Nodes, "cores": m.Cores, "share": m.Share,
 				"turbines": m.Turbines, "history": m.History, "period": m.Period, "periods": strings.Join(m.Periods, ","), "checks": m.Checks,
@@ -122,7 +122,7 @@ func (c *hostCommand) load(ctx context.Context, machines []*Machine) error {
 		unpinned.cores = cores
 		all.Go(func() error { return unpinned.takeHistory(ctx) })
 	}
-	all.Go(func() error { return machines[c.Nodes].loadHistory(ctx, bench.Part{Of: 1}) })
+	all.Go(func() error { return machines[c.Nodes].loadAndMark(ctx, bench.Part{Of: 1}) })
 	if err := all.Wait(); err != nil {
 		return err
 	}

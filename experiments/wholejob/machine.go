@@ -117,11 +117,17 @@ func (c *loadCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Index >= c.Nodes {
-		return c.loadHistory(ctx, bench.Part{Index: c.Index - c.Nodes, Of: len(c.Machines) - c.Nodes})
+		return c.loadAndMark(ctx, c.part())
 	}
 	return c.takeHistory(ctx)
 }
 
+// part returns a generator's share of the history.
+func (m *Machine) part() bench.Part {
+	return bench.Part{Index: m.Index - m.Nodes, Of: len(m.Machines) - m.Nodes}
+}
+
+// loadHistory stores and seals what is missing, up to the present.
 func (m *Machine) loadHistory(ctx context.Context, part bench.Part) error {
 	if err := m.awaitReady(ctx); err != nil {
 		return err
@@ -143,6 +149,18 @@ func (m *Machine) loadHistory(ctx context.Context, part bench.Part) error {
 		}
 		log.Printf("the history of %s is loaded", a.fleet)
 	}
+	return nil
+}
+
+func (m *Machine) loadAndMark(ctx context.Context, part bench.Part) error {
+	if err := m.loadHistory(ctx, part); err != nil {
+		return err
+	}
+	target, err := m.connect()
+	if err != nil {
+		return err
+	}
+	defer target.Close()
 	_, err = target.Write(ctx, fmt.Appendf(nil, "wholejob,part=%d loaded=%d 1", part.Index, part.Of), client.WriteOptions{})
 	return err
 }
@@ -213,6 +231,7 @@ func (m *Machine) backgroundWork(ctx context.Context) error {
 type runCommand struct {
 	Machine `embed:""`
 	At      int64 `required:"" help:"The Unix time at which the warm-up begins, by clocks that agree. Leave a minute for the nodes to start."`
+	Current bool  `hidden:"" help:"The history has just been brought up to the present."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -220,10 +239,33 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	script := c.script(time.Unix(c.At, 0))
-	if c.Index >= c.Nodes {
-		return c.generate(ctx, script)
+	if c.Index < c.Nodes {
+		return c.serve(ctx, func() *bench.Script { return script })
 	}
-	return c.serve(ctx, func() *bench.Script { return script })
+	if !c.Current {
+		if err := c.catchUp(ctx, script); err != nil {
+			return err
+		}
+	}
+	return c.generate(ctx, script)
+}
+
+// catchUp seals what has passed since the loading, before any post is sent. Left in the heads, which are otherwise at most
+// ten minutes old, it would make each run harder than the one before.
+func (m *Machine) catchUp(ctx context.Context, script *bench.Script) error {
+	const generatorsStart = 12 * time.Second // before the script
+	ctx, cancel := context.WithDeadline(ctx, script.Start.Add(-generatorsStart))
+	defer cancel()
+	if err := m.loadHistory(ctx, m.part()); err != nil {
+		return fmt.Errorf("the history was not up to date %s before the start: %w", generatorsStart, err)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// nodesStop returns when they do, which leaves time for the last answers.
+func nodesStop(script *bench.Script) time.Time {
+	return script.Begins(len(script.Periods)).Add(10 * time.Second)
 }
 
 // serve runs a copy of this machine's loaded node through the script.
@@ -233,9 +275,8 @@ func (m *Machine) serve(ctx context.Context, awaitScript func() *bench.Script) e
 		return err
 	}
 	err := m.withNode(ctx, runStage, func(ctx context.Context, n *node) error {
-		const lastAnswers = 10 * time.Second
 		script := awaitScript()
-		during, stop := context.WithDeadline(ctx, script.Begins(len(script.Periods)).Add(lastAnswers))
+		during, stop := context.WithDeadline(ctx, nodesStop(script))
 		defer stop()
 		var beside sync.WaitGroup
 		beside.Go(func() { n.keepCold(during) })
@@ -283,7 +324,7 @@ func (m *Machine) generate(ctx context.Context, script *bench.Script) error {
 	}
 	samples := m.observe(ctx, os.Getpid)
 	tallies := make([]*bench.Tally, len(loads))
-	all, ctx := errgroup.WithContext(ctx)
+	all, playing := errgroup.WithContext(ctx)
 	for i, o := range loads {
 		all.Go(func() error {
 			target, err := m.connect()
@@ -292,12 +333,15 @@ func (m *Machine) generate(ctx context.Context, script *bench.Script) error {
 			}
 			defer target.Close()
 			o.Workers = 16
-			tallies[i], err = script.Play(ctx, target, o)
+			tallies[i], err = script.Play(playing, target, o)
 			return err
 		})
 	}
 	if err := all.Wait(); err != nil {
 		return err
 	}
-	return m.save(runStage, record{Start: script.Start, Samples: samples(), Tallies: tallies})
+	err = m.save(runStage, record{Start: script.Start, Samples: samples(), Tallies: tallies})
+	// A next run's generator would take these nodes for its own, and fill in their history instead.
+	sleepUntil(ctx, nodesStop(script).Add(2*time.Second))
+	return err
 }

@@ -18,7 +18,7 @@ func main() {
 		Host   hostCommand   `cmd:"" default:"withargs" help:"Do everything on this machine, with cores of their own for each node and generator."`
 		Load   loadCommand   `cmd:"" help:"On every machine at once: create a cluster, load its history, and stop when its tiers are built. It can be resumed."`
 		Run    runCommand    `cmd:"" help:"On every machine at once: run the job on a copy of the loaded cluster."`
-		Report reportCommand `cmd:"" help:"Print the tables from the records of one run, or of the loading."`
+		Report reportCommand `cmd:"" help:"Print the tables from the records of some runs, or of the loading."`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	parsed := kong.Parse(&commands, kong.BindTo(ctx, (*context.Context)(nil)))

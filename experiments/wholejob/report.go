@@ -3,9 +3,12 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -20,11 +23,11 @@ const (
 )
 
 type reportCommand struct {
-	Files   []string `arg:"" type:"existingfile" help:"Every machine's run-N.json.gz, or every node's loaded-N.json.gz."`
+	Files   []string `arg:"" type:"existingfile" help:"Every machine's run-N.json.gz, or every node's loaded-N.json.gz. Several runs of one job are also judged together."`
 	Seconds bool     `help:"First print each second's waits and cores."`
 }
 
-// report is the machines' records together.
+// report is the machines' records of one run.
 type report struct {
 	Job
 	script            *bench.Script
@@ -32,27 +35,37 @@ type report struct {
 	tallies           []*bench.Tally
 }
 
+// runs are of one job. A class of long dashboards has about 90 in a period, whose p99 is their slowest, so the periods
+// of one name are judged together.
+type runs []*report
+
 func (c *reportCommand) Run() error {
-	r, err := readReport(c.Files)
+	all, err := readRuns(c.Files)
 	if err != nil {
 		return err
 	}
 	out := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	if len(r.generators) == 0 {
-		r.printLoading(out)
+	if len(all[0].generators) == 0 {
+		all[0].printLoading(out)
 		return out.Flush()
 	}
-	if c.Seconds {
-		r.printSeconds(out)
-	}
-	fmt.Fprintln(out, &r.Job)
-	for _, print := range []func(io.Writer){r.printWaits, r.printCores, r.printCharts, r.printDrains, r.printRebuild, r.printNodes, r.printTargets} {
-		fmt.Fprintln(out)
-		print(out)
-	}
 	var checks bench.Checks
-	for _, t := range r.tallies {
-		checks.Add(t.Checks)
+	for _, r := range all {
+		if c.Seconds {
+			r.printSeconds(out)
+		}
+		fmt.Fprintln(out, &r.Job)
+		for _, print := range []func(io.Writer){r.printWaits, r.printCores, r.printCharts, r.printDrains, r.printRebuild, r.printNodes, r.printGenerators, runs{r}.printTargets} {
+			print(out)
+			fmt.Fprintln(out)
+		}
+		for _, t := range r.tallies {
+			checks.Add(t.Checks)
+		}
+	}
+	if len(all) > 1 {
+		fmt.Fprintf(out, "All %d runs together\n", len(all))
+		all.printTargets(out)
 	}
 	fmt.Fprintf(out, "Checked series: %d exact, %d wrong, %d too long\n", checks.Exact, checks.Wrong, checks.Skipped)
 	if err := out.Flush(); err != nil || checks.Wrong == 0 {
@@ -61,26 +74,43 @@ func (c *reportCommand) Run() error {
 	return fmt.Errorf("wrong answers: %s", strings.Join(checks.Problems, "; "))
 }
 
-func readReport(files []string) (*report, error) {
-	var all []record
-	for _, file := range files {
-		one, err := readRecord(file)
-		if err != nil {
+// readRuns tells runs apart by their starts. A loading has a start of its own on each node.
+func readRuns(files []string) (all runs, err error) {
+	records := make([]record, len(files))
+	for i, file := range files {
+		if records[i], err = readRecord(file); err != nil {
 			return nil, err
 		}
-		all = append(all, one)
 	}
-	slices.SortFunc(all, func(a, b record) int { return a.Index - b.Index })
-	first := all[0]
-	ofLoading := len(all) == first.Job.Nodes && all[len(all)-1].Tallies == nil
-	if !ofLoading && (len(all) != first.Machines || slices.ContainsFunc(all, func(one record) bool { return !one.Start.Equal(first.Start) })) {
-		return nil, fmt.Errorf("give the records of all %d machines of one run", first.Machines)
+	slices.SortFunc(records, func(a, b record) int { return a.Index - b.Index })
+	first := records[0]
+	if len(records) == first.Job.Nodes && records[len(records)-1].Tallies == nil {
+		return runs{newReport(records)}, nil
 	}
-	r := &report{Job: first.Job, script: first.Job.script(first.Start), nodes: all[:first.Job.Nodes], generators: all[first.Job.Nodes:]}
+	byStart := map[int64][]record{}
+	for _, one := range records {
+		if !reflect.DeepEqual(one.Job, first.Job) {
+			return nil, errors.New("the records are of different jobs")
+		}
+		byStart[one.Start.Unix()] = append(byStart[one.Start.Unix()], one)
+	}
+	for _, start := range slices.Sorted(maps.Keys(byStart)) {
+		if len(byStart[start]) != first.Machines {
+			return nil, fmt.Errorf("give the records of all %d machines of each run", first.Machines)
+		}
+		all = append(all, newReport(byStart[start]))
+	}
+	return all, nil
+}
+
+// newReport takes records in the machines' order.
+func newReport(records []record) *report {
+	job := records[0].Job
+	r := &report{Job: job, script: job.script(records[0].Start), nodes: records[:job.Nodes], generators: records[job.Nodes:]}
 	for _, g := range r.generators {
 		r.tallies = append(r.tallies, g.Tallies...)
 	}
-	return r, nil
+	return r
 }
 
 func (r *report) second(t time.Time) int { return int(t.Sub(r.script.Start) / time.Second) }
@@ -112,6 +142,19 @@ func (r *report) between(from, to int, wanted func(kind string) bool) *bench.His
 
 func (r *report) inPeriod(i int, wanted func(string) bool) *bench.Histogram {
 	return r.between(r.second(r.script.Begins(i)), r.second(r.script.Begins(i+1)), wanted)
+}
+
+// inPeriods returns the requests of all periods of a name.
+func (all runs) inPeriods(name string, wanted func(string) bool) *bench.Histogram {
+	sum := new(bench.Histogram)
+	for _, r := range all {
+		for i, p := range r.script.Periods {
+			if p.Name == name {
+				sum.Add(r.inPeriod(i, wanted))
+			}
+		}
+	}
+	return sum
 }
 
 func (r *report) printSeconds(out io.Writer) {
@@ -154,34 +197,53 @@ func (r *report) printWaits(out io.Writer) {
 	fmt.Fprint(out, strings.Join(failures, ""))
 }
 
-// printTargets judges each class in each period by itself, and names the worst.
-func (r *report) printTargets(out io.Writer) {
+// printGenerators shows one whose host starved it: its requests then wait longer than the others'.
+func (r *report) printGenerators(out io.Writer) {
+	fmt.Fprintln(out, "Generator\tbusy\tstolen\tdashboards' p50/p99\tposts'")
+	from, to := r.script.Begins(1), r.script.Begins(len(r.script.Periods))
+	for i, g := range r.generators {
+		rate, own := r.rates(r.generators[i:i+1], from, to), report{tallies: g.Tallies}
+		fmt.Fprintf(out, "%d\t%.0f%%\t%.0f%%", g.Index, 100*busyShare(rate), 100*stolenShare(rate))
+		for _, wanted := range []func(string) bool{isDashboard, is(posts)} {
+			h := own.between(r.second(from), r.second(to), wanted)
+			fmt.Fprintf(out, "\t%d/%d", h.Percentile(50), h.Percentile(99))
+		}
+		fmt.Fprintln(out)
+	}
+}
+
+// printTargets judges each class in each kind of period by itself, and names the worst.
+func (all runs) printTargets(out io.Writer) {
 	row := func(name, figure, target string, met bool) {
 		fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", name, figure, target, map[bool]string{true: "met", false: "MISS"}[met])
 	}
 	fmt.Fprint(out, "\tFigure\tTarget\t\n")
 	var dashboards, writes bench.Histogram
-	for i, p := range r.script.Periods {
-		if p.Name == "warm-up" {
-			continue
-		}
+	first, judged := all[0], map[string]bool{"warm-up": true}
+	for i, p := range first.script.Periods {
 		if kindOf(p) == "all-paused" {
-			took, cleared := r.backlog(i)
-			row("Backlog after a pause", map[bool]string{true: took.Round(time.Second / 10).String(), false: "not cleared"}[cleared], backlogTarget.String(), cleared && took <= backlogTarget)
+			for _, r := range all {
+				took, cleared := r.backlog(i)
+				row("Backlog after a pause", map[bool]string{true: took.Round(time.Second / 10).String(), false: "not cleared"}[cleared], backlogTarget.String(), cleared && took <= backlogTarget)
+			}
 			continue
 		}
-		p99 := func(kind string) int { return r.inPeriod(i, is(kind)).Percentile(99) }
+		if judged[p.Name] {
+			continue
+		}
+		judged[p.Name] = true
+		p99 := func(kind string) int { return all.inPeriods(p.Name, is(kind)).Percentile(99) }
 		judge := func(kind string, allowed allowance) {
 			most := allowed.healthy
 			if isFault(p) {
 				most = allowed.inFault
 			}
-			row(p.Name+": p99 of "+kind, fmt.Sprint(p99(kind), " ms"), fmt.Sprint(most, " ms"), p99(kind) <= most)
+			row(fmt.Sprintf("%s: p99 of %d %s", p.Name, all.inPeriods(p.Name, is(kind)).Count(), kind), fmt.Sprint(p99(kind), " ms"), fmt.Sprint(most, " ms"), p99(kind) <= most)
 		}
-		judge(slices.MaxFunc(r.classes(), func(a, b string) int { return p99(a) - p99(b) }), r.target().dashboards)
-		judge(posts, r.target().posts)
-		dashboards.Add(r.inPeriod(i, isDashboard))
-		writes.Add(r.inPeriod(i, isWrite))
+		judge(slices.MaxFunc(first.classes(), func(a, b string) int { return p99(a) - p99(b) }), first.target().dashboards)
+		judge(posts, first.target().posts)
+		dashboards.Add(all.inPeriods(p.Name, isDashboard))
+		writes.Add(all.inPeriods(p.Name, isWrite))
 	}
 	row("Failed dashboards", fmt.Sprint(dashboards.Failed, " of ", dashboards.Count()), "none", dashboards.Failed == 0)
 	row("Failed writes", fmt.Sprint(writes.Failed, " of ", writes.Count()), "none", writes.Failed == 0)

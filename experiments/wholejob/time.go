@@ -33,20 +33,27 @@ func coreCells(rate func(string) float64) string {
 		rate(coresIOWait), rate(coresIdle), rate(ownRunnable), rate(ownRead)/1e6, rate(ownWritten)/1e6, rate("peer_sent_bytes_total")/1e6)
 }
 
+// busyShare includes stolenShare, which is what a machine's host withheld.
+func busyShare(rate func(string) float64) float64 {
+	return 1 - (rate(coresIdle)+rate(coresIOWait))/rate(coresTotal)
+}
+
+func stolenShare(rate func(string) float64) float64 { return rate(coresStolen) / rate(coresTotal) }
+
 func (r *report) printCores(out io.Writer) {
-	fmt.Fprintf(out, "Nodes' cores\t%s\tbusiest/mean\tbusiest generator\n", coreColumns)
+	fmt.Fprintf(out, "Nodes' cores\t%s\tbusiest/mean\tmost stolen\tbusiest generator\n", coreColumns)
 	for i, p := range r.script.Periods {
 		row := func(part string, from, to time.Time) {
-			var busiest, sum, generator float64
+			var busiest, sum, stolen, generator float64
 			for n := range r.nodes {
 				rate := r.rates(r.nodes[n:n+1], from, to)
 				busiest, sum = max(busiest, rate(ownUser)+rate(ownSystem)), sum+rate(ownUser)+rate(ownSystem)
+				stolen = max(stolen, stolenShare(rate))
 			}
 			for g := range r.generators {
-				rate := r.rates(r.generators[g:g+1], from, to)
-				generator = max(generator, 1-(rate(coresIdle)+rate(coresIOWait))/rate(coresTotal))
+				generator = max(generator, busyShare(r.rates(r.generators[g:g+1], from, to)))
 			}
-			fmt.Fprintf(out, "%s, %s\t%s\t%.2f\t%.0f%%\n", p.Name, part, coreCells(r.rates(r.nodes, from, to)), busiest/sum*float64(r.Nodes), 100*generator)
+			fmt.Fprintf(out, "%s, %s\t%s\t%.2f\t%.0f%%\t%.0f%%\n", p.Name, part, coreCells(r.rates(r.nodes, from, to)), busiest/sum*float64(r.Nodes), 100*stolen, 100*generator)
 		}
 		begins := r.script.Begins(i)
 		row("burst", begins, begins.Add(burstLasts))

@@ -23,6 +23,7 @@ type moveSparedJSON struct {
 	Labels  map[string]string   `json:"labels"`
 	DueBy   int64               `json:"due_by"`
 	DryRun  bool                `json:"dry_run"`
+	Ahead   bool                `json:"ahead"`
 }
 
 // sparedJSON says where a spared value lies.
@@ -69,7 +70,12 @@ func (s *server) moveSpared(w *response, r *http.Request) error {
 	case baton == 0:
 		return badField("baton", "it is required")
 	}
-	moved, err := s.Batons.MoveSpared(r.Context(), baton, *pick, series.Renaming{Name: body.Name, Labels: body.Labels})
+	moved, renaming := 0, series.Renaming{Name: body.Name, Labels: body.Labels}
+	if body.Ahead {
+		err = s.Batons.SendTraces(r.Context(), *pick, renaming)
+	} else {
+		moved, err = s.Batons.MoveSpared(r.Context(), baton, *pick, renaming)
+	}
 	if err == nil {
 		w.json(http.StatusOK, map[string]int{"values": moved})
 	}

@@ -54,7 +54,7 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 	if err := d.listFiles(ctx); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(d.listDeleteIDs(), d.listRegistry()); err != nil {
+	if err := cmp.Or(d.listDeleteIDs(), d.listRegistry(), d.listLeftToRules()); err != nil {
 		return nil, err
 	}
 	return &d.reply, d.putImage(ctx)
@@ -72,6 +72,7 @@ type describer struct {
 
 	loose       [8]looseFile
 	loosePoints int
+	holdsExpiry bool
 }
 
 // find returns the upload under which the backup names a blob, and those that must be stored or checked for it.
@@ -105,6 +106,7 @@ func (d *describer) putImage(ctx context.Context) error {
 		}
 	}
 	d.reply.Entry = entry
+	d.reply.Entry.HoldsExpiry = d.holdsExpiry
 	d.reply.Entry.ImageUpload, d.reply.Entry.Checked = named, d.req.Began
 	return nil
 }

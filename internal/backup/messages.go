@@ -86,6 +86,7 @@ type stepRequest struct {
 	By          state.Writer
 	FirstGroups int                // as in the archive.Backup
 	Placement   *cluster.Placement // likewise
+	Recheck     bool               // it writes nothing, and has rules look again at the selected points; needs cluster.Version7
 }
 
 type stepReply struct {

@@ -810,8 +810,8 @@ func (z *stepReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -850,6 +850,7 @@ func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Recheck)
 	return
 }
 
@@ -1014,6 +1015,14 @@ func (z *stepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Recheck, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recheck")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1028,7 +1037,7 @@ func (z *stepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *stepRequest) Msgsize() (s int) {
-	s = 1 + z.Ticket.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.IntSize + msgp.Int64Size + z.Entry.Msgsize() + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + z.Ticket.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.IntSize + msgp.Int64Size + z.Entry.Msgsize() + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
@@ -1038,6 +1047,7 @@ func (z *stepRequest) Msgsize() (s int) {
 	} else {
 		s += z.Placement.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -61,7 +61,11 @@ func (a *action) restoreSome(ctx context.Context, c *archive.Backup, steps stepR
 			return err
 		}
 		steps.By = by
-		return a.restorePoints(ctx, c, steps)
+		if err := a.restorePoints(ctx, c, steps); err != nil || !a.Control.Topology().HasRules {
+			return err
+		}
+		steps.Recheck = true
+		return a.runSteps(ctx, "rechecking", c, steps)
 	})
 }
 

@@ -28,9 +28,9 @@ func (s *Service) addSpared(ctx context.Context, image *archive.Image, group clu
 	return err
 }
 
-// wantedSpared returns those of an image's spared values that a restore brings back.
-func (p *plan) wantedSpared(req *stepRequest) []retention.Spared {
-	return slices.DeleteFunc(slices.Clone(p.image.Spared), func(one retention.Spared) bool {
+// wanted returns those of an image's spared values or traces that a restore brings back.
+func (p *plan) wanted(values []retention.Spared, req *stepRequest) []retention.Spared {
+	return slices.DeleteFunc(slices.Clone(values), func(one retention.Spared) bool {
 		return req.Verify || !one.Value.Within(req.First, req.Last) || !p.wants(one.Series)
 	})
 }
@@ -41,7 +41,10 @@ func (st *step) restoreSpared(ctx context.Context) error {
 		return err
 	}
 	return st.persistBriefly(ctx, func(ctx context.Context) error {
-		return st.Leaders.Bestow(ctx, state.Bestow{By: st.req.By, Values: st.plan.spared}, nil)
+		if err := st.Leaders.Bestow(ctx, state.Bestow{By: st.req.By, Values: st.plan.spared}, nil); err != nil {
+			return err
+		}
+		return st.restoreLeftToRules(ctx)
 	})
 }
 
@@ -61,7 +64,7 @@ func (m *matcher) sparedToMirror(had, wanted []*archive.Image) (all []retention.
 		for _, one := range image.Spared {
 			values[one.Series] = one.Value
 		}
-		for i := 0; i < len(image.Due) && len(m.req.Want.Edition.Retention) > 0; i++ { // which suspended rules would not expire
+		for i := 0; i < len(image.Due) && m.req.Want.Edition.Expires(); i++ {
 			values[image.Due[i].Series] = image.Due[i].Value
 		}
 	}
@@ -79,6 +82,9 @@ func (m *matcher) mirrorSpared(ctx context.Context) error {
 		return nil // as an upgrade that is held shows none
 	}
 	return m.persistBriefly(ctx, func(ctx context.Context) error {
-		return m.Leaders.Bestow(ctx, state.Bestow{By: m.req.By, Values: m.spared, Mirror: true}, nil)
+		if err := m.Leaders.Bestow(ctx, state.Bestow{By: m.req.By, Values: m.spared, Mirror: true}, nil); err != nil {
+			return err
+		}
+		return m.mirrorLeftToRules(ctx)
 	})
 }

@@ -35,7 +35,8 @@ type matcher struct {
 	req       *matchRequest
 	want      differ.Outline
 	spared    []retention.Spared // see sparedToMirror
-	clusterID uint64             // that made the wanted backup
+	left      leftToRules
+	clusterID uint64 // that made the wanted backup
 	files     map[*archive.File]openFile
 	decoder   decoder
 

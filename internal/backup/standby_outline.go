@@ -58,8 +58,8 @@ func (m *matcher) images(ctx context.Context, of side) (images []*archive.Image,
 		if err != nil {
 			return nil, 0, err
 		}
-		if slices.ContainsFunc(image.Series, func(s archive.Series) bool { return m.req.Share.has(s.Name) }) ||
-			slices.ContainsFunc(image.Spared, func(s retention.Spared) bool { return m.req.Share.has(s.Series) }) {
+		if len(image.Erased) > 0 || slices.ContainsFunc(image.Series, func(s archive.Series) bool { return m.req.Share.has(s.Name) }) ||
+			slices.ContainsFunc(slices.Concat(image.Spared, image.Traces), func(s retention.Spared) bool { return m.req.Share.has(s.Series) }) {
 			images = append(images, image)
 		}
 	}
@@ -93,7 +93,7 @@ func (m *matcher) findSpans(ctx context.Context) ([]differ.Span, error) {
 			want.Add(image, wantedFrom)
 		}
 	}
-	m.want, m.spared, m.clusterID = want, m.sparedToMirror(had, wanted), clusterID
+	m.want, m.spared, m.left, m.clusterID = want, m.sparedToMirror(had, wanted), m.leftToMirror(had, wanted), clusterID
 	return differ.Spans(have, want, sliceNanos), nil
 }
 

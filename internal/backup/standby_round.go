@@ -49,9 +49,12 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 	if b.Expiring {
 		goal.Retention, goal.Suspended = goal.Suspended, nil
 	}
-	goal.Clock = max(min(goal.Taken, f.Runtime.Wall().UnixNano()), 1) // so one clock that is ahead expires nothing
+	goal.Clock = max(min(goal.Taken, f.Runtime.Wall().UnixNano()), cluster.HeldClock) // so one clock that is ahead expires nothing
 	if b.Mark().Source == sb.LastShown().Source {
 		goal.Clock = max(goal.Clock, sb.Shown.Clock)
+	}
+	if slices.ContainsFunc(b.Groups, func(g archive.Group) bool { return g.HoldsExpiry }) {
+		goal.Clock = cluster.HeldClock
 	}
 	return f.attempt(ctx, a, sb, b.Mark(), b.Told(), func(round *cluster.Round) matchRequest {
 		if round.Goal.Backup != b.ID {

@@ -32,7 +32,7 @@ type plan struct {
 	image     *archive.Image
 	selectors []selector.Selector
 	steps     [][]*archive.File  // those that can be adopted come first
-	spared    []retention.Spared // if there are any, they are one more step
+	spared    []retention.Spared // they and what is left to rules are one more step, if there are any
 	adoptable int
 	defined   bool // the group has the image's series under their IDs
 	bytes     int64
@@ -44,6 +44,9 @@ func newPlan(image *archive.Image, req *stepRequest) (*plan, error) {
 		return nil, err
 	}
 	p := &plan{image: image, selectors: selectors}
+	if req.Recheck {
+		return p, nil
+	}
 	wanted := map[uint32]bool{}
 	for i := range image.Series {
 		wanted[image.Series[i].ID] = p.wants(image.Series[i].Name)
@@ -64,7 +67,7 @@ func newPlan(image *archive.Image, req *stepRequest) (*plan, error) {
 	p.addSteps(whole)
 	p.adoptable = len(p.steps)
 	p.addSteps(others)
-	if p.spared = p.wantedSpared(req); len(p.spared) > 0 {
+	if p.spared = p.wanted(image.Spared, req); len(p.spared) > 0 || !req.Verify && len(image.Traces)+len(image.Erased) > 0 {
 		p.steps = append(p.steps, nil)
 	}
 	return p, nil
@@ -85,7 +88,7 @@ func (p *plan) addSteps(files []*archive.File) {
 }
 
 func (req *stepRequest) planKey() string {
-	return fmt.Sprintf("%d %d %v %v %d %q %d %d", req.Ticket.ClusterID, req.Group, req.Entry, req.Verify, req.Run, req.Selectors, req.First, req.Last)
+	return fmt.Sprintf("%d %d %v %v %v %d %q %d %d", req.Ticket.ClusterID, req.Group, req.Entry, req.Verify, req.Recheck, req.Run, req.Selectors, req.First, req.Last)
 }
 
 // planOf keeps a plan from one step to the next. The first step always reads the image, so that it is checked.
@@ -169,6 +172,9 @@ type step struct {
 }
 
 func (st *step) run(ctx context.Context) error {
+	if st.req.Recheck {
+		return st.recheckRestored(ctx)
+	}
 	if st.req.Step == 0 {
 		st.reply.TotalBytes = st.plan.bytes
 		// A live cluster's IDs are its own.

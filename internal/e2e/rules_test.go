@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -154,4 +155,34 @@ func TestStddevAndMeanAngle(t *testing.T) {
 		s.wantText(s.asRoot("aggregate", "x", "--functions", "stddev,mean_angle"), "stddev", "mean_angle")
 		s.wantAnswer(0, rootToken, "POST /api/v1/admin/seal", "204")
 	}
+}
+
+// The rule meets the renamed points before their spared value, and no cut-off tells it that their first window has lost others.
+func TestARenameKeepsAWindowFinalWhileRetentionIsRelaxed(t *testing.T) {
+	t.Parallel()
+	s, first := newSite(t, 1), time.Now().Truncate(24*time.Hour).Add(-72*time.Hour)
+	at := func(hours int64) int64 { return first.UnixNano() + hours*int64(time.Hour) }
+	sums := func(turbine string) func() string {
+		return func() string {
+			return s.answerTo("/api/v1/aggregate", `{"series": ["x_sum{turbine=\"`+turbine+`\"}"], "every": "1d", "functions": ["last"]}`)
+		}
+	}
+	s.write(fmt.Sprintf("m,turbine=T1 x=1 %d\nm,turbine=T1 x=2 %d\nm,turbine=T1 x=4 %d", at(1), at(20), at(30)))
+	s.shardline("rule", "apply", s.save("rules.yaml", `rules: [{name: days, store: {series: '{_measurement="m"}', every: 1d, functions: sum, into: days}}]`))
+	s.awaitText(func() string { return s.shardline("rule", "list") }, " ok")
+	s.shardline("admin", "retention", "--match", "x", "--keep", (time.Since(first).Round(time.Hour) - 10*time.Hour).String(), "--yes")
+	s.shardline("admin", "retention", "--match", "x", "--keep", "forever", "--yes")
+	s.write(fmt.Sprintf("days,turbine=T2 x_sum=3 %d", at(0)))
+
+	var hasCopied atomic.Bool
+	slow := s.proxyThat(func(r *http.Request) bool {
+		for limit := time.Now().Add(time.Minute); hasCopied.Load() && r.URL.Path == "/api/v1/admin/move-spared" && !strings.Contains(sums("T2")(), "4]") && time.Now().Before(limit); {
+			time.Sleep(100 * time.Millisecond)
+		}
+		hasCopied.CompareAndSwap(false, r.URL.Path == "/api/v1/bulk")
+		return true
+	})
+	s.shardline("admin", "rename", "x", "--label", "turbine=T2", "--yes", "--url", slow)
+	s.awaitText(sums("T1"), `"last":[3]`)
+	s.wantText(sums("T2")(), `"last":[3,4]`)
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"regexp"
@@ -79,31 +80,45 @@ func explaining(plan *string) sqltest.Rewrite {
 	}
 }
 
-// The model is the engine on the same rows in memory, which sqltest compares with PostgreSQL.
+var byTime = regexp.MustCompile(`((?:first|last)\(\w+), time\)`)
+
+// compareWithModel holds a statement that is pushed down to the engine on the same rows in memory, which sqltest compares with
+// PostgreSQL. It returns the plan, unless the model fails: a row that is not read raises no error.
+func compareWithModel(ctx context.Context, model sqltest.Catalog, snapshot *source.Snapshot, statement sqltest.Statement) (plan string, _ error) {
+	got := sqltest.Run(ctx, snapshot, statement, pushing, explaining(&plan))
+	if strings.Contains(plan, "aggregate of") { // the cluster tells the rows of one microsecond apart
+		statement.Text = byTime.ReplaceAllString(statement.Text, "$1, time_ns)")
+	}
+	want := sqltest.Run(ctx, model, statement)
+	if want.Err != nil {
+		return "", nil //nolint:nilerr // see above
+	}
+	if err := sqltest.Differ(statement, want, got); err != nil || got.Refused() {
+		return plan, fmt.Errorf("%w\n%s", errors.Join(err, got.Err), plan)
+	}
+	return plan, nil
+}
+
 func TestPushingDownChangesNoAnswer(t *testing.T) {
 	t.Parallel()
 	s, runs, pushed, wrong := newSite(t, 3), 0, 0, 0
-	byTime := regexp.MustCompile(`((?:first|last)\(\w+), time\)`)
 	for seed := uint64(1); seed <= *sqlSeeds && wrong < 10; seed++ {
 		tables := sqltest.Catalog{s.storeMeasurement(fmt.Sprint("scada", seed), seed, 150)}
 		snapshot, _ := s.openSource("", 0)
 		for g, i := sqltest.NewGenerator(seed, tables...), 0; i < 300; i++ {
-			statement, plan := g.Report(), ""
+			statement := g.Report()
 			if i%10 == 0 {
 				statement = g.Query()
 			}
-			want, got := sqltest.Run(t.Context(), tables, statement), sqltest.Run(t.Context(), snapshot, statement, pushing, explaining(&plan))
-			if strings.Contains(plan, "aggregate of") { // the cluster tells the rows of one microsecond apart
-				statement.Text = byTime.ReplaceAllString(statement.Text, "$1, time_ns)")
-				want = sqltest.Run(t.Context(), tables, statement)
+			plan, err := compareWithModel(t.Context(), tables, snapshot, statement)
+			if plan != "" {
+				runs++
+			}
+			if strings.Contains(plan, "aggregate of") {
 				pushed++
 			}
-			if want.Err != nil { // a row that is not read raises no error
-				continue
-			}
-			runs++
-			if err := sqltest.Differ(statement, want, got); err != nil || got.Refused() {
-				t.Errorf("seed %d: %v %v\n%s", seed, err, got.Err, plan)
+			if err != nil {
+				t.Errorf("seed %d: %v", seed, err)
 				wrong++
 			}
 		}
@@ -162,6 +177,8 @@ func TestSQLTotalsOverTimeFollowTheLines(t *testing.T) {
 			t.Errorf("%s gave %v, %v; want %s", text, got.Rows, got.Err, want)
 		}
 	}
+	refused := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: "SELECT energy(power, time), count(*) FROM m"}, pushing)
+	s.wantText(fmt.Sprint(refused.Err), "only where the cluster can compute all", "0A000")
 	s.wantAnswer(0, "", `POST /api/v1/aggregate {"series":["power"],"functions":["energy","max"]}`, "400", "a request of its own")
 }
 

@@ -102,16 +102,9 @@ func TestFeaturesOfEveryReleaseOpenAndRestore(t *testing.T) {
 		t.Fatal("testdata/features is empty")
 	}
 	for _, stored := range dirs {
-		copyOf := func(t *testing.T, name string) string {
-			dir := t.TempDir()
-			if err := os.CopyFS(dir, os.DirFS(filepath.Join(stored, name))); err != nil {
-				t.Fatal(err)
-			}
-			return dir
-		}
 		t.Run(filepath.Base(stored)+"/opened", func(t *testing.T) {
-			s := openFarm(t, local.Options{Dir: copyOf(t, "cluster")})
-			s.asRoot("admin", "offload", "--to", "file://"+copyOf(t, "history"), "--take-over")
+			s := openFarm(t, local.Options{Dir: copyOfStored(t, stored, "cluster")})
+			s.asRoot("admin", "offload", "--to", "file://"+copyOfStored(t, stored, "history"), "--take-over")
 			s.wantAnswer(0, rootToken, "GET /api/v1/admin/placement", "200", `"label":"farm"`)
 			s.wantFarm()
 			s.wantAccounts(stored)
@@ -125,7 +118,7 @@ func TestFeaturesOfEveryReleaseOpenAndRestore(t *testing.T) {
 		})
 		for way, label := range map[string]string{"adopted": "farm", "rewritten": ""} {
 			t.Run(filepath.Base(stored)+"/"+way, func(t *testing.T) {
-				s, from := openFarm(t, local.Options{Groups: 2, PlaceBy: label, Dir: t.TempDir()}), "file://"+copyOf(t, "backup")
+				s, from := openFarm(t, local.Options{Groups: 2, PlaceBy: label, Dir: t.TempDir()}), "file://"+copyOfStored(t, stored, "backup")
 				s.asRoot("backup", "verify", "--to", from)
 				s.asRoot("restore", "--from", from, "--tokens")
 				s.wantFarm()
@@ -152,13 +145,9 @@ func TestWriteStoredFeatures(t *testing.T) {
 	kept, revoked := s.asRoot("token", "create", "ann", "--read", `{farm="F1"}`), s.asRoot("token", "create", "bob", "--admin")
 	s.wantAnswer(0, kept, `PUT /api/v1/boards/gears {"title": "Gears", "view": {"panels": 2}}`, "200")
 
-	checkpoints := func() []string { return must(filepath.Glob(dir + "/node-0/log/group-[01]-*.checkpoint")) }
 	s.correctFarm()
 	must(s.client.WriteBulk(t.Context(), farmAge(headAge)))
-	before := checkpoints()
-	s.await("checkpoints", 7*time.Minute, func() bool {
-		return !slices.ContainsFunc(checkpoints(), func(name string) bool { return slices.Contains(before, name) })
-	})
+	s.awaitCheckpoints(dir + "/node-0/log/group-[01]-*.checkpoint")
 	s.asRoot("token", "revoke", "bob")
 	s.asRoot("token", "group", "engineers", "--read", "{}")
 	s.correctFarm()
@@ -169,11 +158,7 @@ func TestWriteStoredFeatures(t *testing.T) {
 	s.check(os.WriteFile(filepath.Join(root, "tokens"), []byte(kept+" "+revoked), 0o600))
 	s.wantFarm()
 	s.wantAccounts(root)
-	s.KillNode(0)
-	s.Stop()
-	for _, name := range []string{"LOCK", "cluster.json", "node-0.log", "node-0/LOCK", "node-0/ballast", "node-0/offloaded.cache"} {
-		s.check(os.RemoveAll(filepath.Join(dir, name)))
-	}
+	s.killAndTidy(dir)
 }
 
 // correctFarm leaves the points as they were.

@@ -100,7 +100,7 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			}
 			shelved := strings.HasSuffix(stored, "-shelved")
 			if shelved {
-				s.wantHistory()
+				s.wantHistory(filepath.Base(stored))
 			}
 			if shelved || strings.HasSuffix(stored, "-nested") {
 				s.wantCharts(`{apart!=""}`, storedApart(), storedPoints)
@@ -128,9 +128,13 @@ func (s *site) wantStoredCharts() {
 
 func (s *site) wantCharts(selector string, stored []client.Points, seconds int) {
 	s.t.Helper()
-	end := storedStart + int64(seconds)*1e9
+	s.wantChartsUntil(selector, stored, storedStart+int64(seconds)*1e9, seconds)
+}
+
+func (s *site) wantChartsUntil(selector string, stored []client.Points, end int64, mostPoints int) {
+	s.t.Helper()
 	for _, method := range []client.Method{client.LTTB, client.LTTBTime, client.M4} {
-		for _, count := range []int{4, 12, 60, 300, seconds} {
+		for _, count := range []int{4, 12, 60, 300, mostPoints} {
 			answer, err := s.client.Chart(s.t.Context(), &client.ChartRequest{
 				Scope:  client.Scope{Selectors: []string{selector}, Start: client.Nanos(storedStart), End: client.Nanos(end)},
 				Method: method, Points: count,
@@ -219,11 +223,7 @@ func TestWriteStoredData(t *testing.T) {
 	s.wantStoredCharts()
 	s.writeLong(func(second int64) bool { return second >= longPoints-140 })
 	s.deleteLong(1)
-	s.KillNode(0) // before the files lose their holes
-	s.Stop()
-	for _, name := range []string{"LOCK", "cluster.json", "node-0.log", "node-0/LOCK", "node-0/ballast"} {
-		s.check(os.Remove(filepath.Join(dir, name)))
-	}
+	s.killAndTidy(dir) // before the files lose their holes
 }
 
 // deleteAndRestore leaves the points as they were, and some of them written by a restore.
@@ -232,4 +232,29 @@ func (s *site) deleteAndRestore() {
 	s.shardline("backup", "--to", to)
 	s.shardline("admin", "delete", "flat", "--start", start, "--end", end, "--yes")
 	s.shardline("restore", "--from", to, "--match", "flat", "--start", start, "--end", end)
+}
+
+// awaitCheckpoints waits until newer ones have replaced all that match.
+func (s *site) awaitCheckpoints(pattern string) {
+	before := must(filepath.Glob(pattern))
+	s.await("checkpoints", 7*time.Minute, func() bool {
+		return !slices.ContainsFunc(must(filepath.Glob(pattern)), func(name string) bool { return slices.Contains(before, name) })
+	})
+}
+
+// killAndTidy leaves a lone node's directory as after a crash, without the files that belong to this host.
+func (s *site) killAndTidy(dir string) {
+	s.KillNode(0)
+	s.Stop()
+	for _, name := range []string{"LOCK", "cluster.json", "node-0.log", "node-0/LOCK", "node-0/ballast", "node-0/offloaded.cache"} {
+		s.check(os.RemoveAll(filepath.Join(dir, name)))
+	}
+}
+
+func copyOfStored(t *testing.T, stored, name string) string {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(filepath.Join(stored, name))); err != nil {
+		t.Fatal(err)
+	}
+	return dir
 }

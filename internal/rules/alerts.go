@@ -252,6 +252,9 @@ func (r *round) changedAlerts(ctx context.Context, batch []job) error {
 
 // olderAlerts stores the episodes that a batch's spans bear on. Whether a time is in one depends on those as far away as the alert's For.
 func (r *round) olderAlerts(ctx context.Context, batch []job) error {
+	if err := r.dropSpentTracesOn(ctx, batch); err != nil {
+		return err
+	}
 	reach := r.Alert.For
 	if r.Alert.IsSilence() { // those come whole
 		reach = 0

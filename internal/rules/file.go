@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
@@ -32,7 +33,8 @@ const (
 // storable has the functions that depend on no point outside their window.
 var storable = chart.AllFunctions | chart.Ranks | chart.SetOf(chart.Stddev, chart.MeanAngle)
 
-var ruleName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.-]{0,63}$`)
+// ruleName has no bound on the length, which would compile to megabytes.
+var ruleName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.-]*$`)
 
 // draft is a rule as a file has it.
 type draft struct {
@@ -207,7 +209,7 @@ func measurementOf(sel selector.Selector) string {
 func (p *parser) rule(node *yaml.Node) draft {
 	m := p.mapping(node, "a rule", "name", "alert", "notify", "store")
 	d := draft{Rule: rule.Rule{Name: p.text(m.need("name"), "name")}, line: node.Line}
-	if p.err == nil && !ruleName.MatchString(d.Name) {
+	if p.err == nil && (utf8.RuneCountInString(d.Name) > 64 || !ruleName.MatchString(d.Name)) {
 		p.fail(m.values["name"], "name: %.100q must be at most 64 letters, digits and _ . -", d.Name)
 	}
 	switch alert, store, notify := m.values["alert"], m.values["store"], m.values["notify"]; {

@@ -51,6 +51,7 @@ func TestAMistakeIsNamedWithItsLine(t *testing.T) {
 		{"http://alertmanager", "alertmanager", "line 4: notify must be"},
 		{"name: silent", "name: hot_bearing", "line 5: an earlier rule is named"},
 		{"name: silent", "name: a/b", "line 5: name:"},
+		{"name: silent", "name: " + strings.Repeat("é", 65), "line 5: name:"},
 		{"    alert: {series: power, silent_for: 15m}\n", "", "line 5: silent needs either"},
 		{", silent_for: 15m", "", "line 6: an alert of silence lacks silent_for"},
 		{"silent_for: 15m", "silent_for: 15m, when: a > 1", `line 6: an alert of silence has no key "when"`},

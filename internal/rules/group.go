@@ -41,7 +41,7 @@ type group struct {
 	*Service
 	home.Watcher
 	term      uint64
-	began     time.Duration
+	tookOver  atomic.Int64 // the Runtime.Now at which it began to lead, or was last handed devices
 	wakeGroup sched.Signal
 	confirmed atomic.Int64 // the Runtime.Now at which its last good entry began
 
@@ -68,16 +68,24 @@ type task struct {
 
 	// Only its rounds use these.
 	screen           *screen
-	changes, history backoff
+	changes, history sweeper
 	lookBack         int64 // if not zero, the longest step of findStarts
 }
 
+// sweeper is what rounds remember of one kind of marks.
+type sweeper struct {
+	backoff
+	order order
+}
+
 func newGroup(s *Service, w home.Watcher, term uint64) *group {
-	g := &group{Service: s, Watcher: w, term: term, began: s.Runtime.Now(), wakeGroup: sched.NewSignal(), tasks: map[string]*task{}, lastTick: -tick}
-	g.confirmed.Store(int64(g.began - writeLease))
+	g := &group{Service: s, Watcher: w, term: term, wakeGroup: sched.NewSignal(), tasks: map[string]*task{}, lastTick: -tick}
+	now := s.Runtime.Now()
+	g.tookOver.Store(int64(now))
+	g.confirmed.Store(int64(now - writeLease))
 	for _, sum := range w.State.Watches() {
 		if t := g.task(&sum); sum.Due < sum.Horizon || sum.Taken+sum.Backlog+sum.Given > 0 {
-			t.doubtUntil = s.Runtime.Now() + doubtTime
+			t.doubtUntil = now + doubtTime
 		}
 	}
 	return g
@@ -104,6 +112,7 @@ func (g *group) task(sum *state.WatchSummary) *task {
 func (g *group) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	g.Runtime.Go(func() { g.sweepTraces(ctx) })
 	for ctx.Err() == nil {
 		if term, err := g.Term(); err != nil || term != g.term {
 			return

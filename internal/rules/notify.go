@@ -98,7 +98,7 @@ func (g *group) send(ctx context.Context, p *program, told *notified) ([]rule.En
 			return nil, err
 		}
 	}
-	if *told = next; started < g.began+doubtTime { // the former leader may yet say that they are open
+	if *told = next; started < time.Duration(g.tookOver.Load())+doubtTime { // their former leader may yet say that they are open
 		return nil, nil
 	}
 	return ended, nil

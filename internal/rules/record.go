@@ -17,6 +17,8 @@ import (
 const (
 	insertPoints     = 128 << 10 // in one write
 	replaceStepBytes = 16 << 20
+	// A replacement also clashes with a seal or a merge of the points that were read for it.
+	recordTries = 4
 )
 
 // result is the points that a series should have in the span of the job that they come from.
@@ -30,7 +32,11 @@ type result struct {
 func (r *round) record(ctx context.Context, results []result) error {
 	return halving(results, func(results []result) error {
 		for some := range slices.Chunk(results, namesAtOnce) {
-			if err := r.recordSome(ctx, some); err != nil {
+			err := r.recordSome(ctx, some)
+			for try := 1; try < recordTries && errors.Is(err, chart.ErrChanged); try++ {
+				err = r.recordSome(ctx, some)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -3,8 +3,6 @@ package rules
 import (
 	"cmp"
 	"context"
-	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -65,11 +63,11 @@ func (r *round) run(ctx context.Context) error {
 	r.report.Live = true
 	deadline := r.Runtime.Now() + roundTime
 	err := r.task.changes.try(ctx, r.Runtime, func(ctx context.Context) error {
-		return r.sweep(ctx, r.storing, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
+		return r.sweep(ctx, r.storing, &r.task.changes.order, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
 	})
 	if !r.unfinished && !r.inDoubt {
 		_ = r.task.history.try(ctx, r.Runtime, func(ctx context.Context) error {
-			return r.sweep(ctx, r.recalling, r.watch.Backlog, r.horizon, deadline, history, &r.report.Cleared)
+			return r.sweep(ctx, r.recalling, &r.task.history.order, r.watch.Backlog, r.horizon, deadline, history, &r.report.Cleared)
 		})
 	}
 	r.unfinished = r.unfinished || len(r.report.Added) > 0 || r.report.HandedOver == handedAtOnce
@@ -149,9 +147,9 @@ func (r *round) nextBatch(marks []rule.Mark, suits func(first, all rule.Span) bo
 	return batch, marks[len(batch):]
 }
 
-// sweep evaluates what marks have before some time, the shortest first, until a deadline. It lists the steps
+// sweep evaluates what marks have before some time, in their order, until a deadline. It lists the steps
 // that are done. After a failure it goes on with other devices.
-func (r *round) sweep(ctx context.Context, turns sched.Semaphore, marks []rule.Mark, before int64, deadline time.Duration,
+func (r *round) sweep(ctx context.Context, turns sched.Semaphore, order *order, marks []rule.Mark, before int64, deadline time.Duration,
 	do func(context.Context, []job) error, done *[]rule.Mark,
 ) (failure error) {
 	var queue []rule.Mark
@@ -160,10 +158,7 @@ func (r *round) sweep(ctx context.Context, turns sched.Semaphore, marks []rule.M
 			queue = append(queue, rule.Mark{Device: m.Device, Span: r.wholeWindows(m.Span)})
 		}
 	}
-	const near = uint64(time.Minute) // spans that differ by less cost about the same
-	slices.SortStableFunc(queue, func(a, b rule.Mark) int {
-		return cmp.Or(cmp.Compare(bits.Len64(a.Span.Length()/near), bits.Len64(b.Span.Length()/near)), cmp.Compare(b.Span.From, a.Span.From))
-	})
+	order.sort(queue)
 	var halves [][]job
 	for stepped := false; len(queue)+len(halves) > 0; {
 		if r.unfinished = stepped && r.Runtime.Now() > deadline || ctx.Err() != nil || !r.awaitTurn(ctx, turns); r.unfinished {
@@ -174,6 +169,7 @@ func (r *round) sweep(ctx context.Context, turns sched.Semaphore, marks []rule.M
 			batch, halves = halves[n], halves[:n]
 		} else {
 			batch, queue = r.nextBatch(queue, func(first, all rule.Span) bool { return all.Length()/2 <= first.Length()/4*3+near })
+			order.served(batch)
 		}
 		parts, err := r.divide(ctx, batch)
 		if err == nil && parts == nil {

@@ -40,6 +40,9 @@ func (r *round) liveStatistics(ctx context.Context) error {
 }
 
 func (r *round) olderStatistics(ctx context.Context, batch []job) error {
+	if err := r.dropSpentTracesOn(ctx, batch); err != nil {
+		return err
+	}
 	results, err := r.statistics(ctx, batch)
 	if err != nil {
 		return err
@@ -52,11 +55,10 @@ func (r *round) olderStatistics(ctx context.Context, batch []job) error {
 	return r.record(ctx, results)
 }
 
-// dropExpiring leaves alone the windows that begin before the cut-off. A rename brings a series' points before the spared value,
-// which alone shows that such a window has lost others.
+// dropExpiring leaves alone the windows that are final or begin before the cut-off, since a rename may yet bring their statistics.
 func (r *round) dropExpiring(res *result) {
 	cutoff := r.group.State.KeptFrom(series.Series{Name: res.source.names[0], Device: res.source.device})
-	res.source.From = min(max(res.source.From, cutoff), res.source.To-1)
+	res.source.From = min(max(res.source.From, cutoff, r.intactFrom(res.source)), res.source.To-1)
 	res.points = slices.DeleteFunc(res.points, func(p chart.Point) bool { return p.T < res.source.From })
 }
 

@@ -1,4 +1,4 @@
-# On shared cores, growth and the soak fail requests, and load causes elections
+# On shared cores, growth can fail requests, and load can cause elections
 
 State: open
 Covers: K20, K23, K27
@@ -8,14 +8,15 @@ Covers: K20, K23, K27
 **How it showed.**
 
 - K20: `grow` twice did not settle in 3 minutes, with 3,922 and 142 failed requests. Later runs passed.
-- K23: the soak has never passed. Requests failed in 8 of 24 and 8 of 18 rounds, nearly all as `overloaded`. Two dashboards failed with an error that was not printed.
+- K23: the soak had never passed. Requests failed in 8 of 24 and 8 of 18 rounds, nearly all as `overloaded`. Two dashboards failed with an error that was not printed.
 - K27: leaders changed with no failed node, 70 times in 20 s on 1,000 nodes, and three times in the overloads of 0.3.0.
 
 **Cause.** Not proved. All ran on hosts that were short of cores. A stall of all nodes gets writes refused as `overloaded` (known_k25_slow_links_get_overloaded.md), which would explain most of K23 and the failed requests of K20. The simulation cannot show K27, as its pulses take no time on the cores.
 
 **Fix.** None was tried.
 
-**Tests.** `TestLargeGrowthSettles`, `TestLargeSoakPasses` and `TestLargeOverloadsCauseNoElection`, behind the tag `large` (docs/internals/history-check.md). They are likelier to show it on a busy host.
+**Tests.** `TestLargeGrowthSettles` and `TestLargeOverloadsCauseNoElection` are expected to fail, behind the tag `large` (docs/internals/history-check.md). They are likelier to show it on a busy host.
+`TestLargeSoakPasses` is not, since K23's failed requests have not come back with cores of its own: see below, and [the soak of 0.7.0](../runs/formats-0.7.0.md#the-soak).
 
 | Run, on four cores of a busy host | Seeds | Result |
 |---|---|---|

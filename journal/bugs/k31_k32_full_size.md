@@ -15,7 +15,7 @@ Covers: K31, K32
 **Fix.** None is shown at full size. An eighth of K32's fleet, with as much memory for each series, [was stored for 220 s with no refusal](../rows-of-devices.md#memory).
 A million series in devices of 60 were still refused at each round of seals, as the heads left the garbage collector too little. With [that mended](../million-series.md) all are stored, but 2% of the posts only at a second try.
 
-**K31 needs speed.** Three nodes and the generator shared six cores of a busy host. Each dashboard was 200 series of `mixed` by 7 days, all in the cache. One run, of 8 s a row:
+**K31 needs speed.** Its figures here are from before 0.7.0, whose own are in [performance.md](../../docs/performance.md). Three nodes and the generator shared six cores of a busy host. Each dashboard was 200 series of `mixed` by 7 days, all in the cache. One run, of 8 s a row:
 
 | Offered a second | Answered a second | Their p99 | p99 of refusals | Failed otherwise | Cores that the nodes used |
 |---|---|---|---|---|---|

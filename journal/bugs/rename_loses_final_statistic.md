@@ -13,6 +13,6 @@ A window that has lost some of its points is known by the series' spared value, 
 
 **Not chosen.** Holding back all changed points until a rename ends would cover relaxed retention too. But a rename may stay unfinished for days, and marks hold back expiry.
 
-**What stays.** Both fixes go by the cut-off, so they do not help while retention is relaxed or suspended. [rules.md](../../docs/reference/rules.md#limits) says so.
+**Later.** Both fixes went by the cut-off, so [another](relaxed_retention_reopens_final_window.md) was needed for retention that is relaxed or suspended.
 
 **Test.** `TestARenameChangesNoFinalStatistic`, which fails without either fix.

@@ -98,7 +98,7 @@ These are the full tables of the runs on separate machines, and of those that ra
 
 ### The peak
 
-[The whole job](../../docs/internals/benchmarks.md#the-whole-job) ran three times at `e19392ff`, on eight virtual machines of 4 cores. Their network takes up to a quarter of those cores. All 4,021 checked series were exact.
+[The whole job](../../docs/internals/benchmarks.md#the-experiments) ran three times at `e19392ff`, on eight virtual machines of 4 cores. Their network takes up to a quarter of those cores. All 4,021 checked series were exact.
 
 | | First | Second | Third | Aim |
 |---|---|---|---|---|
@@ -164,7 +164,7 @@ The command is `go run -C experiments ./powercut --binary PROGRAM --nodes N`, wi
 | The same, beside another job on those cores | **6.4 s** | **7.3 s** |
 | etcd 3.4.16, five and nine members | 0.34 s, 0.28 s | 1.6 s, 1.3 s |
 
-**Starts and repairs**, by [their benchmark](../../docs/internals/benchmarks.md#restarts-and-repairs): six nodes on three shared cores and one disk, three runs each in turn.
+**Starts and repairs**, by [their benchmark](../../docs/internals/benchmarks.md#the-experiments): six nodes on three shared cores and one disk, three runs each in turn.
 
 | | 0.5.0 | 0.6.0 |
 |---|---|---|
@@ -178,7 +178,7 @@ Repair takes half of the 490 MiB/s that those cores reach with no rests. **That 
 
 ### A long history
 
-9,000 series with their own times on one node, by [`experiments/history`](../../docs/internals/benchmarks.md#a-long-history), one run each. Cells are for 90 days, and then for 20 years of weekly windows.
+9,000 series with their own times on one node, by [`experiments/history`](../../docs/internals/benchmarks.md#the-experiments), one run each. Cells are for 90 days, and then for 20 years of weekly windows.
 
 | | 0.5.0, one group | 0.6.0, one group | 0.5.0, 16 groups | 0.6.0, 16 groups |
 |---|---|---|---|---|
@@ -223,7 +223,7 @@ The nodes keep 5% of their disk for `scada`, and 9.4% for a year of `uneven`. Wa
 
 ### The peak, as published
 
-[The whole job](../../docs/internals/benchmarks.md#the-whole-job) ran three times on eight machines of 4 cores, at `e19392ff`, by `wholejob --size full`. 40,000 turbines post 3 million points a second.
+[The whole job](../../docs/internals/benchmarks.md#the-experiments) ran three times on eight machines of 4 cores, at `e19392ff`, by `wholejob --size full`. 40,000 turbines post 3 million points a second.
 Users open 70 dashboards a second, with bursts of 700 more, over 90 days of history that comes from disk. All 4,021 checked series were exact.
 
 | Waits are p99, in ms | Three runs | Target |

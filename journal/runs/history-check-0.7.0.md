@@ -160,3 +160,84 @@ The nodes had recovered from each fault before `backup`, but took 49 s after `de
 - **`0c153cbd`, which expects no empty line from an export, is as strict.** The contract promises an empty series only in a chart. An export that lacks a point still fails, one with an empty line now does, and the test of expiry asks the same as before.
   [Its reasoning](formats-0.7.0.md#exports-that-disagreed) is sound for the repeated failures. For the first six it stays an inference, since a short range can have points.
 - **`a44caa9d`, in the page's test of outages, has the same assertions.** Only its search for a case changed. That also showed that an error can name under six hours, and now shows only 16, which is a span. It now bounds all the ranges together, so an error that names the whole day still fails it.
+
+## Restores, renames and the release
+
+A fourth model that wrote none of the code checked the rest. Its extension is `experiments/history-check/restores-and-renames.patch`, which applies after the other three.
+It read the promises anew. [The list above](#the-promises) and [the first](#what-was-checked) still cover them, and it added these.
+
+| Promise | Checked by |
+|---|---|
+| Rules go on after a restore, into a new cluster or an emptied one, and after a promotion | That cluster's statistics, episodes and open alerts must fit its points within a minute. Windows that had lost points to expiry must keep their statistics |
+| A standby is promoted from one whole backup | Its export goes in the record as a read at that backup's time. One of its nodes restarts first |
+| Rules follow renames and `restore --match` | The results under both names, and with the backup's own results restored too |
+| A rename loses no point of a device with many fields | Devices of 9 to 60 fields, some missing from each line, beside moves |
+| An alert may have several fields, and a rule keeps to its token's scope | Two more rules. The scoped one must have episodes in one team, and none elsewhere |
+| SQL's joins and text are exact | Rows that full joins put together, and the columns of text, go in the record |
+| A cluster of two releases refuses rules, and SQL there is exact or an error | Both are tried until the version rises |
+
+**Not checked:** episodes of silence, SQL's other table functions, S3, and the loss of power, which only the project's own check has. Of moves it checks no end.
+After a restore it excuses a result at the very ends of a series, if points there were deleted in the minute before the backup. That was a stated limit until `ac71380c`.
+
+### What it found
+
+**No run showed a lost write, or a wrong chart, aggregate, export or row.**
+
+| Found | Run | Outcome |
+|---|---|---|
+| A `restore --match` that also names `_alerts` can leave edges of episodes that corrected points no longer give. They stay | 10 | [Fixed](../bugs/undo_brings_back_outdated_results.md) by `b5f43a96` |
+| A moved device's alert was listed for 29 s after it had closed, while its former group changed leaders | 8 | `c596214a` |
+| Statistics were stale for over a minute. A seal of a rule's own output failed its step, and short marks overtook long ones | 4 | `c57c0989` |
+| A long late write asked each slice about all its times, under the state's lock. The group applied nothing for up to 6 s, and writes got 503 | 7 | `cc28712f` |
+| A read at an old snapshot goes through all of a device's slices for each series and each later seal, under the same lock. With 15,000 slices a node, that too stalled a group | 7, 11 | [Open](../bugs/old_snapshot_read_stalls_its_group.md) |
+| Statistics were still stale for over a minute during a rolling restart | 12 | [Open](../bugs/statistics_lag_while_leaders_change.md) |
+
+**`import --replace` in doubt during a pause is the documented case.** The command takes its URLs in turn, and the checker had taken the first for its node. In run 2 the paused node was fourth in both lists, and its log has both withdrawn tries.
+Half of the imports now get one URL, and must succeed if that node is sound. The others may end in doubt only if one of their nodes failed.
+
+### Runs
+
+All had `-everyleft`, SQL and rules, and six cores of a busy host. The three set-ups are those of the first table's runs 1 to 3. The third wants seven cores without SQL and rules, so requests there often took a second. Runs 1 and 2 had no extension.
+
+| Run | Commit | Flags | Faults | Changes | Reads | Result |
+|---|---|---|---|---|---|---|
+| 1 | `357f716c` | Set-up 3, with builds on its cores | 27 | 110,757 | 15,880 | **Failed.** Two writes got 503 after 4 s beside a deaf node. One round moved devices |
+| 2 | `357f716c` | `-previous` 0.6.1, `-offload 2m`, 4 min | 15 | 84,028 | 29,851 | **Failed.** Two aggregates met [the known refusal](../bugs/old_gateway_fails_merged_totals.md), and two imports ended in doubt |
+| 3 | `357f716c` | `-faults reload,migrate,...`, `-imports 2`, 4 min | 10 | 54,822 | 16,412 | **Failed**, by the checker's faults: it wanted a table after deleting all its points, and asked a cluster that it had discarded |
+| 4 | `357f716c` | Set-up 2, `-offload 2m`, with `undo,promote` beside it | 16 | 72,455 | 11,480 | **Failed** on stale statistics. One export took over 25 s, and one read got `overloaded` |
+| 5 | `357f716c` | As 7 | | | | **Failed** after 17 s, by the checker's fault: its rename took a rule's output for fields |
+| 6 | `357f716c` | `-previous` 0.6.1, 3 min, with 80 s in a mixed cluster | 20 | 67,269 | 12,252 | Passed. SQL could not sign in through old nodes |
+| 7 | `357f716c` | `lines`, 9 nodes, `-place team -ops place+rename,idle -offload 10m`, 4 min | 18 | 72,361 | 11,826 | **Failed.** One group stalled 11 times, and 15 requests failed or hung. 13 rounds of moves |
+| 8 | `a195a30e` | As 3, with `-place team -ops place,idle -offload 2m` | 7 | 29,704 | 8,927 | **Failed** on the late alert |
+| 9 | `c57c0989` | Set-up 3 | 25 | 98,937 | 15,706 | **Failed**, by the checker's faults: it took a renamed device's two names for one, and refused a delete's documented 409 |
+| 10 | `2430dcd0` | `quiet`, `-offload 1m -ops rename,idle,undo`, 4 min | 25 | 83,430 | 18,264 | **Failed** on the restored episodes |
+| 11 | `7a01915a` | As 7 | 24 | 68,753 | 11,808 | **Failed.** One group stalled four times, and seven requests failed or hung. For 70 s another refused deletes and replacements until its slices were rewritten, 905 times with the repeats |
+
+Steady late points keep windows from being offloaded. Set-up 3 ended with 194 of 5,643 files in the store, and then 184 of 8,478. Only run 10 offloaded all that was due.
+
+### The closing runs
+
+`e02c1bdd` was the first candidate. `b5f43a96` differs from it only in the last pass of `restore --match`, and `cc34ef0f` from that in one line of an alert's hand-over.
+
+| Run | Commit | Flags | Faults | Changes | Reads | Result |
+|---|---|---|---|---|---|---|
+| 12 | `e02c1bdd` | Set-up 1, `-selftest` | 26 | 154,250 | 51,517 | **Failed** on stale statistics. And an export of text passed the checker's 25 s during a removal. Such exports often took over 10 s on saturated cores, which is not traced. Every fault that could be planted was caught |
+| 13 | `e02c1bdd` | Set-up 3 | | | | Stopped after 20 s, for the second candidate |
+| 14 | `b5f43a96` | `quiet`, `-offload 1m -ops undo+undo+undo`, 3 min | 18 | 63,388 | 14,206 | Passed, with nine restores that brought results back too |
+| 15 | `b5f43a96` | Set-up 3 | 19 | 93,663 | 15,736 | **Failed.** Two writes got 503 after 4 s beside a muted node, as the control group did not answer. The cores were saturated. Not traced. Five rounds of moves |
+| 16 | `b5f43a96` | Set-up 2 | 18 | 73,797 | 12,016 | Passed |
+| 17 | `cc34ef0f` | `-previous` 0.6.1, `-offload 2m`, three cores, 140 s, with 48 s in a mixed cluster | 14 | 45,104 | 7,763 | **Failed.** One aggregate met the known refusal of an old node |
+| 18 | `cc34ef0f` | `lines`, `-quiet 25 -place team -ops place+rename,idle`, 5 nodes on three cores, 140 s | 18 | 43,974 | 7,423 | **Failed.** Six charts got `overloaded`, one `unavailable`, and an InfluxQL request took 13 s, all but one while a node caught up from an old disk. No group stalled. Ten rounds of moves |
+| 19 | `cc34ef0f` | As 20, with backups | | | | Stopped after 45 s, as we had deleted its stores and its program by mistake |
+| 20 | `cc34ef0f` | `light`, `-place team -ops place+rename,idle -offload 1m`, 5 nodes, 2 min | 10 | 49,032 | 11,026 | Passed, with five rounds of moves |
+
+None lost a write or gave a wrong answer. Runs 17 and 18 were meant to be longer and on six cores. The script that was to start them had ended, for no reason that we found, so they ran side by side in the time that was left.
+
+### A second reading of tests
+
+- **`withShortDisks` is as strict.** `83bc8b06` moved its window to the start of a span, and `6729c8a9` moved it back. Since `e0dee513` the file has only gained a test.
+- **`awaitOffload` was weaker after `664e9010`.** With windows of seconds it no longer asked for the command's own end, so leftovers that never went could pass. `3ef2f252` keeps that first wait and its limit, and then stops expiry and wants the end.
+  That wait has a longer limit than the old three minutes: until the last point's span is ripe. We first blamed only expiry, and then only ripening, but points also lie far ahead of the clock. Seeds 1 to 16 pass.
+  Another model read that change. It asks for the same end as in 0.6.1, but with windows of seconds it allows more time, and no longer has expiry running meanwhile.
+- **The changes to tests and to `check/` from `357f716c` to `cc34ef0f` weaken no fault test.** The judge now takes boards side by side, and adds up all their findings. Equal columns share memory by a digest of their bits, and no rule changes one.
+  The tests of rules only gained seeds and cases. `TestPushingDownChangesNoAnswer` no longer counts a statement as pushed down if its model fails, which is stricter. `FuzzKeptSpacesChangeNoCell` no longer tries the default escape, whose question about a backslash its model lacks.

@@ -5,7 +5,7 @@ These steered [one-rule](../one-rule.md) and [never-collapse](../never-collapse.
 
 ## On one host, at `1e2c984`
 
-[`experiments/overload`](../../docs/internals/benchmarks.md#overload) ran on an idle host of 32 cores, in turn with 0.3.0 (`2325941`), three times each. Both set-ups ran at once, on separate cores.
+[`experiments/overload`](../../docs/internals/benchmarks.md#the-experiments) ran on an idle host of 32 cores, in turn with 0.3.0 (`2325941`), three times each. Both set-ups ran at once, on separate cores.
 
 | Set-up | Nodes | Flood | Beside it, from the same clients |
 |---|---|---|---|

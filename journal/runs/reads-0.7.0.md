@@ -14,10 +14,22 @@ One device of `mix`, which is 60 series, with 97 days of history up to the prese
 | 7 days | **0.79** (0.78 to 0.84) | 82 | **1.18** | **1.26** |
 | Target at 90; 30; 7 days | 0.4; 0.45; 0.6 | | 0.37 | 0.4 |
 
-The cache flatters the bytes and reads of 90 days, since it holds about half of the new sieves, and far less of what 0.6.1 reads. We did not trace why a week reads more.
+The cache flatters the bytes and reads of 90 days, since it holds about half of the new sieves, and far less of what 0.6.1 reads.
 The build from before [this work on the cache](../own-cache.md#read-ahead-that-the-cache-cannot-hold) and on the sampler had 0.51, 0.68 and 1.00 of the CPU, with AVX-512.
 
 The limit for 90 days is about 130 ms: a warm chart's 110, and 20 for moving 88 MB in full trips. What stands between is 500 waits, and the sampler's first touch of each byte.
+
+### Why a week reads more
+
+It asks for less, but finds less of that in the caches. These are four weeks of each sensor but the steady counters, from the newest 15 days, each on freshly started nodes with room for all that it read.
+
+| | Reads | MB |
+|---|---|---|
+| 0.6.1 | 420 to 470 | 39 to 41 |
+| `357f716c` | 310 to 380 | 30 to 31 |
+
+With 12 MiB on each node, weeks of those days then read 16 to 17 MB in 0.6.1, and 18 to 21 now. In 0.6.1 all six nodes read, since weeks alternate between holders. Now weeks share their holders, and three nodes read 99% of the bytes, so half as much cache serves them.
+That is the price of spans for a single device. We expect a fleet's spans to even it out, but did not measure that. Nothing was changed.
 
 ## Short ones, warm
 

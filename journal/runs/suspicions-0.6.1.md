@@ -73,7 +73,7 @@ These faults were suspected in release 0.6.0, by a review of its code and in [it
 | An export is shorter at the same token after a seal | **Showed, not fixed** | The points are the same: [export_rows_follow_storage](../bugs/export_rows_follow_storage.md) |
 | `rulesDue` misses a rule that is taken back after a failed `makeFinal` | Showed, fixed | Only in the simulator: [reverted_rule_stays_in_force](../bugs/reverted_rule_stays_in_force.md) |
 | An outer condition on a subquery of two columns differs from InfluxDB | Showed, listed | Of 5,534 random statements, 52 differed, all with more groups in the subquery than outside. Another 288 of that kind were checked against InfluxDB's own rows for the subquery. Shardline agreed with those in all, and InfluxDB in 110. The first report's five statements were not run again |
-| A subquery's times follow the outer `tz()` | Showed, listed | It inherits the zone, as documented. The [difference](../../docs/reference/influxql.md#subqueries) had named only windows |
+| A subquery's times follow the outer `tz()` | Showed, listed | It inherits the zone, as documented. The [difference](../../docs/reference/influxql.md#differences-from-influxdb) had named only windows |
 | The rows of a subquery's `last` by tag come in another order | Showed, listed | Shardline's are in time order. InfluxDB's are by tag, even with `ORDER BY time DESC` |
 | A prune sweeps the files of a stray with a damaged image | **Showed, not fixed** | [prune_sweeps_damaged_stray](../bugs/prune_sweeps_damaged_stray.md) |
 | A rename is misled on the machine whose clock is wrong | **Showed, not fixed** | In a test. Not tried on real processes: [rename_shares_wrong_clock](../bugs/rename_shares_wrong_clock.md) |

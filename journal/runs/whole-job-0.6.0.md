@@ -33,7 +33,7 @@ In the third run on the grid, the posts of most seconds had a p99 of 130 to 190 
 
 ## On one host, before all that
 
-[The whole job](../../docs/internals/benchmarks.md#the-whole-job) with `--size host --period 16s`: six nodes of four cores on one host, in three runs each of `1cfeeaa3` and `840ebe92`, in turn. All 3,707 checked series were exact.
+[The whole job](../../docs/internals/benchmarks.md#the-experiments) with `--size host --period 16s`: six nodes of four cores on one host, in three runs each of `1cfeeaa3` and `840ebe92`, in turn. All 3,707 checked series were exact.
 The widest class has about 40 dashboards in a period, so its p99 is the slowest. The machine waited six to nine times as long for its host in the last two runs of 0.6.0 as in the first.
 
 | | 0.5.0 | 0.6.0 | Aim |

@@ -15,3 +15,4 @@ mutant backfill-takes-cores gateway/write/line.go 'case yields:' 'case yields &&
 mutant late-seals-all storage/home/seal.go 'if r.sealer.forLate {' 'if false {' ./internal/sim/overload -run SealOnlyTheirDevices
 mutant tick-below-a-trip replication/control/tick.go 'tick < LongestTick/4 &&' 'false &&' ./internal/sim/overload -run NoShorterThanSlowSyncs
 mutant replay-tiers storage/upkeep/merges.go ' && uint64(last-firstEnd) >= half/2' '' ./internal/storage/upkeep -run SealsOfAReplay
+mutant tick-ignores-batches replication/control/tick.go '|| c.takesBatches()' '' ./internal/sim/overload -run MostPostsAreBatches

@@ -21,6 +21,7 @@ type command struct {
 	Scan       bool   `help:"Also time a plain floating-point scan of points in memory, which takes 16 bytes for each."`
 	Grid       bool   `help:"Time charts on the grid instead, also beside rollups of extremes."`
 	Aggregates bool   `help:"Time aggregates of the whole history instead, also on VictoriaMetrics."`
+	Wide       bool   `help:"Only print the bytes of one device in a table with a column for each field."`
 	Victoria   string `default:"victoria-metrics" help:"The VictoriaMetrics program."`
 }
 
@@ -38,6 +39,9 @@ type results struct {
 }
 
 func (c *command) Run(ctx context.Context) error {
+	if c.Wide {
+		return c.sizeWideTable(ctx)
+	}
 	ours, err := c.Start(ctx, c.Fleet)
 	if err != nil {
 		return err

@@ -26,7 +26,11 @@ func get(address string) ([]byte, error) {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	return io.ReadAll(resp.Body)
+	data, err := io.ReadAll(resp.Body)
+	if err == nil && resp.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %.300s", resp.Status, data)
+	}
+	return data, err
 }
 
 type shardline struct {
@@ -63,8 +67,8 @@ func (s *shardline) lag(ctx context.Context) time.Duration {
 
 func (s *shardline) stored(context.Context) (int, error) {
 	total := 0
-	for _, function := range []string{"mean", "max", "stddev"} {
-		selector := `{_measurement="out",probe="",__name__=~".+_` + function + `"}`
+	for field := range fields { // all at once would not fit a query's budget
+		selector := fmt.Sprintf(`{_measurement="out",probe="",__name__=~"value_%d_(mean|max|stddev)"}`, field+1)
 		data, err := get(s.url() + "/api/v1/table/aggregate.csv?functions=count&each=count&by=&series=" + url.QueryEscape(selector))
 		if err != nil {
 			return 0, err

@@ -50,3 +50,14 @@ func (p *Permit) isUsual(now time.Duration) bool {
 	return work < doable(rate, each, tuning.BurstTarget) ||
 		float64(fewAmong*running) < answers && float64(work) < rate*p.req.Timeout.Seconds()
 }
+
+// isBlameless reports whether a request's class has too little in flight to be why its messages are slow: it would take
+// under half a core, be no crowd if each gateway ran as many, and is answered promptly. Running fewer would shorten no queue.
+// So a class that was once overloaded would stay so while writes, repairs or other programs kept the queues above its target.
+func (p *Permit) isBlameless() bool {
+	c := p.class()
+	running := c.running.Len() + 1
+	return 2*time.Duration(running)*p.req.Cost.Work() < p.req.Cost.Transit &&
+		p.l.Gateways != nil && running*p.l.Gateways() <= crowd && p.l.starved() == 0 &&
+		(running == 1 || min(c.took[0], c.took[1]) < tuning.BurstTarget) // one finds out whether that time still holds
+}

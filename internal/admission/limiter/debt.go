@@ -73,10 +73,14 @@ func (p *Permit) isExcess(now time.Duration) bool {
 		!p.class().isOpening(p) && p.behind() > p.repayable(bearable, now) && (p.mayBeCrowd() || p.ahead(now) > bearable)
 }
 
-// mayBeCrowd reports whether the waiters of a request's class would swamp the nodes if each gateway let in as many.
+// crowd is how many requests of one class would swamp the nodes with their messages alone.
+const crowd = 64
+
+// mayBeCrowd reports whether the waiters of a request's class are too many to have met by chance, or would swamp the nodes
+// if each gateway let in as many.
 func (p *Permit) mayBeCrowd() bool {
-	const crowd = 64
-	return p.l.Gateways != nil && p.class().waiters*p.l.Gateways() > crowd
+	waiters := p.class().waiters
+	return waiters > 2*few || p.l.Gateways != nil && waiters*p.l.Gateways() > crowd
 }
 
 // behind returns the debt by which a request is judged. That is at least the work that waits, since requests which never

@@ -60,10 +60,12 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 		return c.work < c.limit && now-p.req.Began >= tuning.RestFactor*min(c.met-tuning.StreamTarget, tuning.Jam)
 	case p.modesty != 0:
 		return c.work < 2*c.limit || *c.asModest(p) <= few
-	case !p.strained(now) && p.isUsual(now):
+	case !p.strained(now) && p.isUsual(now), p.isBlameless():
 		return true
 	case !p.spared && c.queue > c.bearable(now-p.req.Began): // other gateways could keep that long until its timeout
 		return false
+	case p.spared && c.running.Len()-c.modestNames-c.modestAddresses < few: // it was spared as if it had so many places: see ahead
+		return true
 	}
 	// A few large requests may meet by chance.
 	return c.work < c.limit || c.running.Len()+c.waiters <= few && !c.overloaded(now) && c.met < tuning.BurstTarget

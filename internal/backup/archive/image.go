@@ -18,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/store"
@@ -48,7 +49,7 @@ func (m *Image) Encode() ([]byte, Group) {
 func (m *Image) needsVersion7() bool {
 	hasMarkers := slices.ContainsFunc(m.Series, func(s Series) bool { return series.IsStale(s.Name.Name) })
 	hasRevocations := len(m.Registry) > int(registry.Grants) && slices.ContainsFunc(m.Registry[registry.Grants], registry.Item.IsRevocation)
-	return m.HasWideSlices() || m.HasNewSlices() || hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations || len(m.Registry) > int(registry.Rules)
+	return m.HasWideSlices() || m.HasNewSlices() || hasMarkers || len(m.Spared)+len(m.Due)+len(m.Traces)+len(m.Erased) > 0 || hasRevocations || len(m.Registry) > int(registry.Rules)
 }
 
 // HasWideSlices reports whether any file's span has several windows.
@@ -119,6 +120,16 @@ func DecodeImage(data []byte, shape Shape) (*Image, error) {
 			return nil, fmt.Errorf("the spared value of %.200v is malformed", one.Series)
 		}
 	}
+	for _, one := range m.Traces {
+		if !soundName(one.Series) || !one.Value.Has {
+			return nil, fmt.Errorf("the trace of %.200v is malformed", one.Series)
+		}
+	}
+	for _, g := range m.Erased {
+		if g.Holding != (rule.Holding{}) || slices.ContainsFunc(g.Names, func(name string) bool { return !soundName(series.Series{Name: name, Device: g.Device}) }) {
+			return nil, fmt.Errorf("the erasures of %.200q are malformed", g.Device)
+		}
+	}
 	ids := make(map[cluster.FileID]bool, len(m.Files))
 	for i := range m.Files {
 		f := &m.Files[i]
@@ -138,12 +149,12 @@ func soundValue(of retention.Spared) bool {
 	return v.Has && v.Text == "" && !math.IsNaN(v.V) && !math.IsInf(v.V, 0)
 }
 
+func soundName(s series.Series) bool {
+	return s.Name != "" && series.NewDevice(maps.Collect(series.Labels(s.Device))) == s.Device
+}
+
 func (s *Series) sound(shape Shape) bool {
-	labels := map[string]string{}
-	for name, value := range series.Labels(s.Name.Device) {
-		labels[name] = value
-	}
-	if series.NewDevice(labels) != s.Name.Device || s.Name.Name == "" || series.Type(s.Type) > series.Integer || shape.homes().Of(s.Name.Device) != shape.Group {
+	if !soundName(s.Name) || series.Type(s.Type) > series.Integer || shape.homes().Of(s.Name.Device) != shape.Group {
 		return false
 	}
 	for i, h := range s.Hidden {

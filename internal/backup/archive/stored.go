@@ -5,6 +5,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -22,6 +23,9 @@ type Image struct {
 	// Spared are the values that outlast their expired points. Due take their places once the backup's rules have
 	// expired all that is due at the time that it was taken, as a standby's do.
 	Spared, Due []retention.Spared
+	// Traces tell rules which windows are final, and Erased where their results may be out of date although no point is left.
+	Traces []retention.Spared
+	Erased []rule.Given
 }
 
 // DeleteID is a delete that a repeat must not apply again.
@@ -70,4 +74,6 @@ type Group struct {
 	Checked int64 `json:"checked_ns,string,omitempty"`
 	// Version is cluster.Version7 if its image needs that, and otherwise zero.
 	Version cluster.Version `json:"cluster_version,omitempty"`
+	// HoldsExpiry says that some of its points may be older than their retention, and have yet to get their statistics.
+	HoldsExpiry bool `json:"holds_expiry,omitempty"`
 }

@@ -35,6 +35,8 @@ const (
 	// Beside a crowd of live writes, a small one that is late or repeated waits too. It would otherwise cost as many
 	// syncs as a whole tick.
 	liveCrowd, smallPoints = 8, 1024
+	// Collectors send batchPoints or more at once. The sizes of posts are remembered for about batchSpan.
+	batchPoints, batchSpan = 500, time.Second
 )
 
 const longAgo = time.Duration(math.MinInt64 / 2)
@@ -47,6 +49,7 @@ type pacer struct {
 	crowdedAt          time.Duration
 	coming             meter         // work
 	comingLive         meter         // posts
+	small, large       meter         // posts, by batchPoints
 	run                int           // see loneRun
 	took               time.Duration // by the last post that was stored
 
@@ -64,11 +67,17 @@ func newPacer() pacer {
 	return pacer{
 		cameAt: longAgo, answeredAt: longAgo, crowdedAt: longAgo, waitedAt: longAgo,
 		coming: meter{span: tick / 2}, comingLive: meter{span: companyTime}, usual: both(), modest: both(),
+		small: meter{span: batchSpan}, large: meter{span: batchSpan},
 	}
 }
 
 // begin reports whether a post waits for the next tick, while those are some time apart.
 func (c *pacer) begin(p *Post, every, now time.Duration, wall int64) bool {
+	if p.Points >= batchPoints {
+		c.large.add(1, now)
+	} else {
+		c.small.add(1, now)
+	}
 	switch {
 	case p.Rested || p.First <= wall-int64(buffered) && p.Last >= wall-int64(onTime):
 		c.comingLive.add(1, now)
@@ -84,6 +93,11 @@ func (c *pacer) begin(p *Post, every, now time.Duration, wall int64) bool {
 		return true
 	}
 	return c.took >= slow
+}
+
+// takesBatches reports whether most posts are large, and enough of those come to share the longest tick.
+func (c *pacer) takesBatches(now time.Duration) bool {
+	return c.large.within(tick, now) > 0 && c.large.within(batchSpan, now) > c.small.within(batchSpan, now)
 }
 
 func (c *pacer) end(p *Post, stored bool, now time.Duration) {

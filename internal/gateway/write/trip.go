@@ -19,6 +19,7 @@ type Trip struct {
 	Step     time.Duration // if not zero, leaders log them on the next multiple of this, with those of other trips
 	Travel   time.Duration // if not zero, they wait only for so long after the tick on which they left
 	Requests int           // that the parts are of; only those for several groups each gain by hubs
+	Batches  bool          // most of the gateway's requests are now large, so it wants the longest tick
 
 	// Standing, if set, is asked about a part that a delete may have overtaken since Arrived.
 	Standing func(part int) Standing
@@ -50,6 +51,9 @@ func (t *Trip) land(part int, outcome batch.Outcome, err error) {
 // Send takes a trip's parts to their leaders. They may land after it has returned, and all do soon after ctx ends.
 func (c *Client) Send(ctx context.Context, trip *Trip) {
 	rt := c.cfg.Runtime
+	if trip.Batches {
+		c.cfg.Control.NoteBatches()
+	}
 	known, err := c.recentCut(ctx)
 	if err == nil && slices.ContainsFunc(trip.Parts, func(p batch.Part) bool { return int(p.Group) >= len(known) }) {
 		known, err = c.cfg.Control.ReadCut(ctx) // the map is newer than the cut

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"time"
+	"unicode/utf8"
 	"unsafe"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -48,11 +49,12 @@ type Event struct {
 // OutcomeKey follows an event's key in that of its outcome. The two are apart, so that they may be stored in any order.
 const OutcomeKey = "/outcome"
 
-var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM._@+-]{0,63}$`)
+// tokenName has no bound on the length, which would compile to megabytes.
+var tokenName = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM._@+-]*$`)
 
 // CheckName fails unless a token may have the name.
 func CheckName(name string) error {
-	if !tokenName.MatchString(name) {
+	if utf8.RuneCountInString(name) > 64 || !tokenName.MatchString(name) {
 		return cluster.Errorf(cluster.BadRequest, "name: %.100q must begin with a letter or a digit, and have at most 64 of those or of . _ @ + -", name)
 	}
 	return nil

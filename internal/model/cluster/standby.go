@@ -63,6 +63,12 @@ type Edition struct {
 	Retention, Suspended []RetentionRule
 }
 
+// HeldClock is the earliest Clock. An edition has it if its backup has points that must not expire yet.
+const HeldClock = 1
+
+// Expires reports whether the edition lacks all points that were due to expire when its backup was taken.
+func (e *Edition) Expires() bool { return len(e.Retention) > 0 && e.Clock != HeldClock }
+
 // Round takes a standby's groups from one edition to the next.
 type Round struct {
 	Goal Edition

@@ -69,7 +69,7 @@ type Report struct {
 	Done, Cleared, Added []Mark
 
 	Holdings []Holding // that are new or have changed
-	Released []string  // the devices that have none any more
+	Released []string  // the devices that have none any more, or whose alerts have been handed over
 	Ended    []Ended
 
 	HandedOver int // how many of the first Given

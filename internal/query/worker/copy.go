@@ -3,9 +3,11 @@ package worker
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -18,6 +20,8 @@ const (
 	copyTimeout = time.Second
 	// blindCopyBytes are asked for before a holder has told how long the runs are.
 	blindCopyBytes = 64 << 10
+	// copyWidth is how many files a chunk's short runs are copied from at once.
+	copyWidth = 8
 )
 
 // copyOf returns a run that this node does not hold, where the store would fetch its whole file. The next round will want it
@@ -47,6 +51,43 @@ func (w *Worker) copiesOf(ctx context.Context, ref *cluster.FileRef, ids []uint3
 		return nil
 	}
 	return c.copies
+}
+
+// copyShortRuns returns copies of a chunk's runs that lie elsewhere, by file and series, as far as one call for each file
+// brings them. Late points leave many short runs, and a move parts their slices. A call for each run would take seconds.
+func (call *workCall) copyShortRuns(ctx context.Context, c *chunk) map[uint32]map[uint32]*cache.Copy {
+	if call.drawing != nil {
+		return nil
+	}
+	w := call.worker
+	var wanted map[uint32][]uint32 // series, by file
+	for i := c.from; i < c.to; i++ {
+		t := &call.Tasks[i]
+		for _, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
+			ref := &call.Files[file]
+			if t.Stored || ref.Offloaded() || slices.Contains(ref.Holders, w.cfg.Net.Self()) || w.cfg.Caches.Runs.Find(ref, t.ID) != nil {
+				continue
+			}
+			if wanted == nil {
+				wanted = map[uint32][]uint32{}
+			}
+			wanted[file] = append(wanted[file], t.ID)
+		}
+	}
+	if wanted == nil {
+		return nil
+	}
+	files, copies := slices.Sorted(maps.Keys(wanted)), map[uint32]map[uint32]*cache.Copy{}
+	for _, file := range files {
+		copies[file] = map[uint32]*cache.Copy{}
+	}
+	_ = sched.Each(w.rt, len(files), copyWidth, func(k int) error {
+		ref, ids := &call.Files[files[k]], slices.Compact(slices.Sorted(slices.Values(wanted[files[k]])))
+		one := &copying{worker: w, req: wire.CopyRequest{File: *ref}, copies: copies[files[k]]}
+		one.fetch(ctx, ids, int(min(blindCopyBytes, ref.Size+int64(len(ids))*copyFraming)))
+		return nil
+	})
+	return copies
 }
 
 // copying is the scatter.Exchange of copiesOf.

@@ -202,6 +202,7 @@ func (call *workCall) answer(ctx context.Context, c *chunk) error {
 
 func (call *workCall) findSources(ctx context.Context, c *chunk, src *sources) {
 	src.index, src.kept, src.refs = src.index[:0], src.kept[:0], src.refs[:0]
+	short := call.copyShortRuns(ctx, c)
 	for i := c.from; i < c.to; i++ {
 		for n, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
 			if call.Tasks[i].Stored {
@@ -213,7 +214,7 @@ func (call *workCall) findSources(ctx context.Context, c *chunk, src *sources) {
 				kept = call.drawing.copies[call.runsAt[i]+n]
 			} else if ref := &call.Files[file]; ref.Offloaded() { // any node can read it
 				kept = call.worker.cfg.Caches.Runs.Find(ref, call.Tasks[i].ID)
-			} else {
+			} else if kept = short[file][call.Tasks[i].ID]; kept == nil {
 				kept = call.worker.copyOf(ctx, ref, call.Tasks[i].ID, longestCopyOf(ref))
 			}
 			src.kept = append(src.kept, kept)

@@ -21,6 +21,8 @@ const (
 	useSpan = 200 * time.Millisecond
 	// needLife is how long a need counts. A node with writes repeats it with each cover.
 	needLife = 250 * time.Millisecond
+	// batchesLife is how long NoteBatches counts.
+	batchesLife = time.Second
 )
 
 // tickFor returns the tick that a node needs, if it has needed one so far, and has used some share of its cores at another.
@@ -48,6 +50,8 @@ func tickOf(nanos int64) time.Duration {
 type pacing struct {
 	nanos atomic.Int64 // as the leader last said
 	cover atomic.Int64 // about the median time of a cover on a tick
+	// batchedUntil is the time until which the node's writes count as batches.
+	batchedUntil atomic.Int64
 
 	mu          locks.Mutex[pacing]
 	needed      time.Duration
@@ -81,9 +85,16 @@ func (c *Client) Tick() time.Duration { return tickOf(c.pacing.nanos.Load()) }
 // IsTickShort reports whether the cluster has cores to spare for short waits. It then does not pause to share a sync.
 func (c *Client) IsTickShort() bool { return c.Tick() <= LongestTick/4 && !c.Topology().IsLarge() }
 
-// neededTick is the longest on a node that cannot tell how busy it is, or whose queries wait for cores.
+// NoteBatches says that most of the node's writes now come in large requests. Their senders have chosen a low cost over a short wait.
+func (c *Client) NoteBatches() { c.pacing.batchedUntil.Store(int64(c.cfg.Runtime.Now() + batchesLife)) }
+
+func (c *Client) takesBatches() bool {
+	return int64(c.cfg.Runtime.Now()) < c.pacing.batchedUntil.Load()
+}
+
+// neededTick is the longest on a node that cannot tell how busy it is, that takes batches, or whose queries wait for cores.
 func (c *Client) neededTick() time.Duration {
-	if c.cfg.Cores == 0 || c.cfg.QueriesWait != nil && c.cfg.QueriesWait() {
+	if c.cfg.Cores == 0 || c.takesBatches() || c.cfg.QueriesWait != nil && c.cfg.QueriesWait() {
 		return LongestTick
 	}
 	queried := c.cfg.QueriesRun != nil && c.cfg.QueriesRun()

@@ -25,7 +25,11 @@ type decoded struct {
 
 // smallBuckets returns how many of the first buckets are small and fit in the buffer together.
 func smallBuckets(edges []int) int {
+	const stride = 16
 	n, limit := 1, edges[0]+decodedLen
+	for n+stride <= len(edges) && edges[n+stride-1] <= min(edges[n-1]+maxScan, limit) {
+		n += stride
+	}
 	for n < len(edges) && edges[n] <= min(edges[n-1]+maxScan, limit) {
 		n++
 	}

@@ -54,3 +54,33 @@ func TestRampsInDecimalSteps(t *testing.T) {
 		wantPoints(trial{t, r, &part, ts, vs}, fmt.Sprint("seed ", seed), lttb(nil, &part, lttbEdges(n, m)), wantT, wantV)
 	}
 }
+
+// Most points are on a level, whose zeros have either sign. Others lie above it, below it, or both, and often tie.
+func TestLevelsWithBlips(t *testing.T) {
+	eachTier(t, func(t *testing.T, tier vector.Tier) {
+		var part sample.Part
+		for seed := range 20 * *seeds {
+			r := rand.New(rand.NewPCG(uint64(seed), uint64(tier)))
+			width := 2 + r.IntN(1<<r.IntN(9))
+			n, uneven, rarity, signed := 500+20*width, r.Int64N(2), 1+r.IntN(4*width), r.IntN(4) == 0
+			ts, vs := make([]int64, n), make([]float64, n)
+			level := 0
+			for i := range ts {
+				if i%slice.LeafLen == 0 && r.IntN(3) == 0 || r.IntN(10*width) == 0 {
+					level = r.IntN(3)
+				}
+				ts[i], vs[i] = int64(i)*1e9+uneven*r.Int64N(1000)*1e6, float64(level)/10
+				if r.IntN(rarity) == 0 && seed%3 > 0 {
+					vs[i] = float64(level+r.IntN(5)-2) / 10
+				}
+				if signed && vs[i] == 0 && r.IntN(2) == 0 {
+					vs[i] = math.Copysign(0, -1)
+				}
+			}
+			part.Reset([]slice.Run{buildRun(t, ts, vs)}, nil, nil, ts[0], ts[n-1])
+			m := 2 + n/width
+			wantT, wantV := reference.Chart(chart.LTTB, ts, vs, math.MinInt64, math.MaxInt64, m)
+			wantPoints(t, fmt.Sprint("seed ", seed), lttb(nil, &part, lttbEdges(n, m)), wantT, wantV)
+		}
+	})
+}

@@ -7,7 +7,31 @@ import (
 	"github.com/shardline/shardline/internal/base/vector"
 )
 
-// straightener settles ramps and flat lines, on which every point ties or nearly does.
+// flatPicks is vector.Walk.Run for as long as the bucket after each has only the anchor's value. The line to its mean is then
+// level, so where a bucket lies on one side of it, the pick is its first extreme. A bucket on that level gives its first point.
+func flatPicks(picks []int32, t []int64, v []float64, edges []int, base int, anchor Point) (n int) {
+	first, next := edges[0]-base, edges[1]-base
+	end := next
+	for end < len(v) && v[end] == anchor.V {
+		end++
+	}
+	if end < edges[2]-base || t[first] <= anchor.T {
+		return 0
+	}
+	pick, high := vector.Extremes(v[first:next])
+	if v[first+pick] >= anchor.V {
+		pick = high
+	} else if v[first+high] > anchor.V {
+		return 0
+	}
+	picks[0] = int32(first + pick)
+	for n = 1; n+2 < len(edges) && edges[n+2]-base <= end; n++ {
+		picks[n] = int32(edges[n] - base)
+	}
+	return n
+}
+
+// straightener settles ramps, on which every point ties or nearly does.
 //
 // Areas keep their order when a line is subtracted from all values, and when times and values are scaled.
 // If the points are evenly spaced and lie on a line but for rounding, that turns them into small whole

@@ -160,13 +160,15 @@ func (p *Part) scanPoints(picks []Point, t []int64, v []float64, edges []int, an
 	walk := vector.Walk{T: t, V: v, Base: base}
 	indexes, fits := p.decoded.picks[:], fitsWalk(t, edges, anchor)
 	for stuck := false; len(picks) > 0; {
-		n := 0
-		if fits && !stuck {
+		n := flatPicks(indexes, t, v, edges, base, anchor)
+		if n == 0 && fits && !stuck {
 			walk.Edges, walk.AnchorT, walk.AnchorV = edges, anchor.T, anchor.V
 			n = walk.Run(indexes)
+			stuck = n > 0
+		} else {
+			stuck = false
 		}
-		stuck = n > 0
-		if !stuck {
+		if n == 0 {
 			n = p.decoded.straight.run(indexes, t, v, edges, base, anchor)
 		}
 		gather(picks, indexes[:n], t, v)
@@ -202,11 +204,6 @@ func fitsWalk(t []int64, edges []int, anchor Point) bool {
 
 // pickExact returns the pick among the first n points, which the next bucket follows.
 func (p *Part) pickExact(t []int64, v []float64, n int, anchor Point) Point {
-	if v[0] == anchor.V {
-		if low, high := vector.Extremes(v); low == high {
-			return Point{t[0], v[0]}
-		}
-	}
 	p.next = Sum{}
 	p.next.addAll(t[n:], v[n:])
 	p.triangle.reset(anchor, &p.next)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,18 @@ func (r *rig) livePosts(rate float64) *stream {
 		device++
 		at := r.Machines[0].Process.Wall().Add(-time.Second).UnixNano()
 		return request{"fleet", "/api/v2/write", fmt.Sprintf("m,id=%d v=1 %d\n", device%5000, at)}
+	}}
+}
+
+// batches is collectors that each send 1,000 points at once.
+func (r *rig) batches(rate float64) *stream {
+	return &stream{rate: rate, next: func() request {
+		var lines strings.Builder
+		at := r.Machines[0].Process.Wall().Add(-time.Second).UnixNano()
+		for i := range int64(1000) {
+			fmt.Fprintf(&lines, "batched,id=%d v=1 %d\n", i%10, at+i)
+		}
+		return request{"collector", "/api/v2/write", lines.String()}
 	}}
 }
 
@@ -67,6 +80,21 @@ func TestPostsWaitForLongTicksOnlyWhileSomeNodeIsBusy(t *testing.T) {
 			if again := r.medianWait(1000); again > control.LongestTick/4 {
 				r.World.Failf("with idle cores again, posts waited %v", again)
 			}
+		})
+	})
+}
+
+func TestTheTickIsLongestWhileMostPostsAreBatches(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 6, func(r *rig) {
+			r.gateways = r.gateways[:1]
+			r.offer(4*time.Second, r.batches(3))
+			r.Must(r.wantTick(control.ShortestTick))
+			r.offer(3*time.Second, r.batches(30))
+			r.Must(r.wantTick(control.LongestTick))
+			r.offer(4*time.Second, r.batches(30), r.livePosts(100))
+			r.Must(r.wantTick(control.ShortestTick))
 		})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -73,4 +74,31 @@ func TestABurstOnAFarmThatNoCacheHoldsMovesNoPages(t *testing.T) {
 			}
 		})
 	})
+}
+
+// The burst is twice what the farm's own nodes answer, and would fit in the cluster if all nodes took part.
+func TestABurstOnOneFarmIsNotRefusedWhileMostNodesIdle(t *testing.T) {
+	t.Parallel()
+	var broken error
+	result := simulateInCells(1, 18, time.Hour, func(r *rig) {
+		r.loadFarm()
+		for _, cores := range r.cores {
+			cores.Slowness, cores.Busy = 400, 0
+		}
+		began, boards := r.World.Now(), &stream{rate: 260, next: r.farmBoard}
+		r.offer(2*time.Second, boards)
+		idle := 0
+		for _, cores := range r.cores {
+			if cores.Busy < (r.World.Now()-began)/2 { // a quarter of its two
+				idle++
+			}
+		}
+		if refused := len(boards.refused); refused > 0 && idle > len(r.cores)/2 {
+			broken = fmt.Errorf("%d of %d boards were refused, while %d nodes were mostly idle", refused, refused+len(boards.answered), idle)
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "farm_burst_queues_in_its_cell", broken, `\d+ of \d+ boards were refused, while 1\d nodes were mostly idle`)
 }

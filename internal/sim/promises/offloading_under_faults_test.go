@@ -156,10 +156,14 @@ func (r *rig) tormentOffloading() {
 func (r *rig) inTheStoreAndBack(check func()) {
 	for _, change := range []admin.OffloadChange{offloadTo(coldStore), {Off: true}} {
 		r.Await(recoveryLimit, func() error { return r.changeOffload(r.Any(), change) })
-		r.awaitOffload(r.Any())
 		if r.shortWindows && !change.Off {
+			r.awaitPresentCopies(r.Any())
 			_ = r.swept() // some object has always just died, but none that is named may be gone
+			r.Await(recoveryLimit, r.settled)
+			check()
+			r.awaitOffloadOnceRipe()
 		} else {
+			r.awaitOffload(r.Any())
 			r.Await(sweepLimit, r.swept)
 		}
 		r.Await(recoveryLimit, r.settled)
@@ -167,27 +171,57 @@ func (r *rig) inTheStoreAndBack(check func()) {
 	}
 }
 
-// awaitOffload waits as the command does. With windows of seconds, some merge has always just made a new copy. It is then
-// enough that every copy has gone which the nodes had when nothing was first due.
-func (r *rig) awaitOffload(m *sim.Machine) (o *admin.Offload) {
+// awaitOffload waits as the command does.
+func (r *rig) awaitOffload(m *sim.Machine) *admin.Offload {
+	return r.awaitOffloadUntil(m, recoveryLimit, func(o *admin.Offload) bool { return o.Done })
+}
+
+// awaitPresentCopies is for windows of seconds, where a span that ripens or expires has always just made a new copy.
+// It waits until every copy has gone which the nodes had when nothing was first due.
+func (r *rig) awaitPresentCopies(m *sim.Machine) {
 	var first map[cluster.FileID]bool
-	allHaveGone := func() bool {
+	r.awaitOffloadUntil(m, recoveryLimit, func(o *admin.Offload) bool {
+		if len(o.Former)+len(o.Problems) > 0 || o.DueFiles+o.RecalledFiles > 0 {
+			return o.Done
+		}
 		copies := r.copiesToGo()
 		if first == nil {
 			first = copies
 		}
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(copies)), func(id cluster.FileID) bool { return first[id] })
+	})
+}
+
+// awaitOffloadOnceRipe wants the command's own end too. It stops expiry meanwhile, and allows for the last span to end and ripen.
+func (r *rig) awaitOffloadOnceRipe() {
+	retain := func(change admin.RetentionChange) {
+		r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+			_, err := n.ChangeRetention(ctx, change)
+			return err
+		}))
 	}
-	r.Await(recoveryLimit, func() error {
+	if r.ruled {
+		retain(admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: firstDeviceRule.Selector}, Delete: true})
+	}
+	var ahead time.Duration // of the last point
+	for _, s := range r.ledger.slots {
+		ahead = max(ahead, time.Unix(0, s.t).Sub(sim.Epoch)-r.World.Now())
+	}
+	ripening := time.Duration(3 * cluster.WidestSpan * r.topology().SliceNanos)
+	r.awaitOffloadUntil(r.Any(), ahead+ripening, func(o *admin.Offload) bool { return o.Done })
+	if r.ruled {
+		retain(admin.RetentionChange{RetentionRule: firstDeviceRule})
+	}
+}
+
+func (r *rig) awaitOffloadUntil(m *sim.Machine, limit time.Duration, done func(*admin.Offload) bool) (o *admin.Offload) {
+	r.Await(limit, func() error {
 		r.Sleep(time.Second)
 		return r.on(m, time.Minute, func(ctx context.Context, n *node.Node) (err error) {
 			if err = n.Leaders.Seal(ctx); err == nil {
 				o, err = n.Offload(ctx)
 			}
-			if err == nil && r.shortWindows && o.To != "" && len(o.Former)+len(o.Problems) == 0 && o.DueFiles+o.RecalledFiles == 0 && allHaveGone() {
-				return nil
-			}
-			if err == nil && !o.Done {
+			if err == nil && !done(o) {
 				err = fmt.Errorf("offloading stands at %+v", *o)
 			}
 			return err

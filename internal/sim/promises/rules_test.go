@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -30,7 +31,7 @@ const plantTurbines = 4
 // Whatever comes late, or is deleted or replaced, and whatever fails meanwhile, what rules store ends up as their models say.
 func TestRulesMissNoWindowOrEpisodeUnderFaults(t *testing.T) {
 	t.Parallel()
-	for name, bits := range map[string]uint64{"faults": 0, "splits": growing, "transfers": shuffling, "offloading": offloading} {
+	for name, bits := range map[string]uint64{"faults": 0, "splits": growing, "transfers": shuffling, "both": growing | shuffling, "offloading": offloading} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			totals := sim.Seeds(t, 3, func(seed uint64) sim.Result { return simulate(seed|bits, []int{1, 3, 4, 5}, (*rig).tormentRules) })
@@ -209,6 +210,117 @@ func TestALatePointOfARareInputOpensAnAlert(t *testing.T) {
 	})
 }
 
+func TestALatePointChangesTheEpisodesInWhichItsValueHolds(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		at := func(hour int64) int64 { return sim.Epoch.UnixNano() + (hour-9)*int64(time.Hour) }
+		r.put("b", 0, at(0), 6*time.Hour, 9, 9)
+		r.put("a", 0, at(0), time.Hour, 0, 0, 0, 5, 0, 0, 0, 5, 0)
+		r.applyRules(`rules: [{name: hot, alert: {devices: '{_measurement="plant"}', when: a > b}}]`)
+		r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
+		r.put("b", 0, at(1), 0, 1)
+		r.Await(20*time.Second, r.hasPoints("hot", map[int64]float64{at(3): 1, at(4): 0}))
+	})
+}
+
+// Such a split gives the child no device, whatever their hashes are.
+func TestRulesFindEveryDeviceOfAPlacedClusterThatHasSplit(t *testing.T) {
+	t.Parallel()
+	placed(t, 1, shape{nodes: 3, groups: 2, placeBy: "turbine"}, func(r *rig) {
+		r.Must(r.fixGroups(false))
+		r.Await(recoveryLimit, r.hasGroups(8))
+		r.applyRules(hourlyRule)
+		r.applyRules(hotRule)
+		at, open := sim.Epoch.Add(-2*time.Hour).UnixNano(), map[string]int64{}
+		for i := range int64(2) {
+			for turbine := range 8 {
+				r.put("a", turbine, at+i, 0, 9)
+				open[fmt.Sprint("hot P", turbine)] = at
+			}
+			for turbine := range 8 {
+				r.Await(time.Minute, r.hasPoints(sumsOf(turbine), map[int64]float64{at: float64(9 + 9*i)}))
+			}
+			r.Await(10*time.Second, r.hasAlerts(open))
+		}
+	})
+}
+
+// A seal or a merge of its results clashes as this stray point does.
+func TestARuleOutlastsAClashOfItsReplacement(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		at, hour := sim.Epoch.Add(-3*time.Hour).UnixNano(), int64(time.Hour)
+		r.put("a", 0, at, time.Hour, 1, 1)
+		r.applyRules(hourlyRule)
+		r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
+		var stray batch.Builder
+		stray.AddColumn(plant("hourly", 0), "a_sum", []int64{at + 1}, []float64{7}, 0)
+		clash := r.aside(func() {
+			r.awaitCall("home.Stage", always)
+			r.Must(r.writeBuilt(&stray))
+		})
+		r.put("a", 0, at+1, 59*time.Minute+59*time.Second, 1, 0, 1)
+		clash()
+		r.Sleep(time.Second)
+		r.Must(r.hasPoints("a_sum", map[int64]float64{at: 2, at + hour: 2})())
+	})
+}
+
+func TestAnAlertClosesOnTimeWhileItsFormerGroupKeepsChangingLeaders(t *testing.T) {
+	t.Parallel()
+	placed(t, 2, threeGroups, func(r *rig) {
+		r.moveAllTo(1)
+		since := r.wall() - int64(time.Hour)
+		r.put("a", 0, since, 0, 9)
+		r.applyRules(hotRule)
+		r.Await(10*time.Second, r.isFiring("hot P0"))
+		restartLeader := func() {
+			m := r.leaderOf(1)
+			m.Kill()
+			r.Sleep(3 * time.Second)
+			m.Start()
+			r.Await(time.Minute, r.ready)
+		}
+		for range 3 { // one of them meets a round under way, and so leaves doubt
+			restartLeader()
+		}
+		r.moveAllTo(2)
+		restartLeader()
+		r.Sleep(3 * time.Second)
+		r.Must(r.hasAlerts(map[string]int64{"hot P0": since})())
+		r.put("a", 0, r.wall(), 0, 0)
+		r.Await(5*time.Second, r.hasAlerts(map[string]int64{}))
+		for range 60 {
+			r.Must(r.hasAlerts(map[string]int64{})())
+			r.Sleep(500 * time.Millisecond)
+		}
+		r.Must(r.isFiring()())
+	})
+}
+
+// The hand-over is slow, so the taker has stored the end before it hears that the alert was open.
+func TestAnEpisodeThatEndsBeforeItsHandOverEndsOnce(t *testing.T) {
+	t.Parallel()
+	placed(t, 3, threeGroups, func(r *rig) {
+		r.moveAllTo(1)
+		since := r.wall() - int64(time.Hour)
+		r.put("a", 0, since, 0, 9)
+		r.applyRules(hotRule)
+		r.Await(10*time.Second, r.isFiring("hot P0"))
+		until := r.World.Now() + 15*time.Second
+		for _, m := range r.Machines {
+			m.Net.OnCall = func(method string) {
+				if method == "rules.HandOver" && r.World.Now() < until {
+					m.Process.Sleep(until - r.World.Now())
+				}
+			}
+		}
+		r.moveAllTo(2)
+		end := r.wall()
+		r.put("a", 0, end, 0, 0)
+		r.Sleep(40 * time.Second)
+		r.Must(errors.Join(r.hasPoints("hot", map[int64]float64{since: 1, end: 0})(), r.isFiring()()))
+	})
+}
+
 func TestANodeThatIsCutOffPassesNoOldAlertsForCurrentOnes(t *testing.T) {
 	withRulesOnThree(t, func(r *rig) {
 		for i, lone := range r.Machines[:2] { // the first misses the rule itself
@@ -348,9 +460,10 @@ func TestStatisticsAreStoredBeforeExpiryAndAreThenFinal(t *testing.T) {
 }
 
 // The steps are those of a slow rename of P0 to P1. Its statistics are copied before its points, after them, or not at all.
+// From seed 4 on, retention may have been relaxed.
 func TestARenameChangesNoFinalStatistic(t *testing.T) {
 	t.Parallel()
-	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			hours, sums := r.expireIntoAWindow()
 			r.surely(func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
@@ -367,17 +480,20 @@ func TestARenameChangesNoFinalStatistic(t *testing.T) {
 					r.Must(r.writeBuilt(&b))
 				}
 			}
-			record(false)
+			old, renaming := []string{`a{turbine="P0"}`}, series.Renaming{Labels: map[string]string{"turbine": "P1"}}
+			pick := leaders.SparedRequest{Selectors: old, First: math.MinInt64, Last: math.MaxInt64}
+			if record(false); (seed-1)/3%2 == 1 {
+				r.keepPlant(0)
+				r.surely(func(ctx context.Context, n *node.Node) error { return n.Leaders.SendTraces(ctx, pick, renaming) })
+			}
 			copyStatisticsIf(seed%3 == 0)
 			r.put("a", 1, hours[1]+int64(30*time.Minute), 10*time.Minute, slices.Repeat([]float64{1}, 15)...)
 			r.Sleep(time.Minute)
 			copyStatisticsIf(seed%3 == 1)
 
-			old := []string{`a{turbine="P0"}`}
 			baton, _ := r.takeBaton(r.Any())
 			r.surely(func(ctx context.Context, n *node.Node) error {
-				pick := leaders.SparedRequest{Selectors: old, First: math.MinInt64, Last: math.MaxInt64}
-				_, err := n.Leaders.MoveSpared(ctx, baton, pick, series.Renaming{Labels: map[string]string{"turbine": "P1"}})
+				_, err := n.Leaders.MoveSpared(ctx, baton, pick, renaming)
 				return err
 			})
 			r.keepBaton(r.Any(), baton, false)
@@ -435,8 +551,8 @@ func TestARuleThatIsAppliedAgainFollowsTheDeletesThatItMissed(t *testing.T) {
 
 func TestNoFaultLetsPointsExpireBeforeTheirStatistics(t *testing.T) {
 	t.Parallel()
-	sim.Seeds(t, 4, func(seed uint64) sim.Result {
-		return simulate(seed|seed%2*growing, []int{3, 4, 5}, func(r *rig) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed|seed%2*growing|(seed-1)/4%2*shuffling, []int{3, 4, 5}, func(r *rig) {
 			for turbine := range 3 * plantTurbines {
 				b := r.plantPoints(turbine, r.wall()-int64(r.World.Between(5*time.Minute, history)), 30)
 				r.Await(recoveryLimit, func() error { return r.writeBuilt(b) })

@@ -110,5 +110,11 @@ func (f *Function) Body() Body {
 
 // Refusal is the error for a row that reaches a function with no body.
 func (f *Function) Refusal() error {
+	if f.Kind == Aggregating {
+		return &value.Error{
+			Code: value.FeatureNotSupported, Message: f.Name + " is supported only where the cluster can compute all of a SELECT's aggregates",
+			Hint: "Give each aggregate a plain field, as in count(power) for count(*). Group only by labels and a window of time, and compare fields only with constants.",
+		}
+	}
 	return value.Unsupported("%s of %v, as it is used here,", f.Name, f.Params)
 }

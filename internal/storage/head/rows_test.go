@@ -251,3 +251,25 @@ func FuzzRestoredRowsCanBeRead(f *testing.F) {
 		}
 	})
 }
+
+// Later rows name a reference by the index of the entry that brought it.
+func TestRowsOfOneEntryBringOneReference(t *testing.T) {
+	var (
+		rows   Rows
+		coders [2]Coder
+		made   [2]Row
+	)
+	for i := range coders {
+		for place := range 12 {
+			coders[i].Add(place, series.Float, []int64{int64(i)}, packed.AppendValues(nil, []float64{float64(100 * i)}))
+		}
+		made[i], _ = coders[i].Row(&rows, 0)
+	}
+	if !rows.Admits(&made[0], 7) {
+		t.Fatal("the first row is refused")
+	}
+	rows.Add(made[0], 7)
+	if same, next := rows.Admits(&made[1], 7), rows.Admits(&made[1], 8); same || !next {
+		t.Errorf("a second reference is admitted in the same entry: %v, and in the next: %v", same, next)
+	}
+}

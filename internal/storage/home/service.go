@@ -152,6 +152,7 @@ func New(cfg Config) *Service {
 	leaders.RetentionMethod.Handle(cfg.Net, s.serveRetention)
 	leaders.BestowMethod.Handle(cfg.Net, s.serveBestow)
 	leaders.SparedMethod.Handle(cfg.Net, s.serveSpared)
+	leaders.RecheckMethod.Handle(cfg.Net, s.serveRecheck)
 	leaders.DeleteMethod.Handle(cfg.Net, s.serveDelete)
 	StageMethod.Handle(cfg.Net, s.serveStage)
 	ReplaceMethod.Handle(cfg.Net, s.serveReplace)

@@ -42,7 +42,10 @@ func (p *pageCopy) run(ctx context.Context) error {
 	if err := p.align(ctx, false); err != nil {
 		return err
 	}
-	if err := p.offer(ctx, p.page.Spared); err != nil {
+	if err := p.offer(ctx, &state.Bestow{Values: p.page.Traces, Traces: true}); err != nil {
+		return err
+	}
+	if err := p.offer(ctx, &state.Bestow{Values: p.page.Spared}); err != nil {
 		return err
 	}
 	var runs []pageRun
@@ -101,7 +104,7 @@ func (p *pageCopy) align(ctx context.Context, whole bool) error {
 			all[i].Erased, all[i].Whole = nil, true
 		}
 	}
-	if all = p.state.Unaligned(all); len(all) == 0 {
+	if all = p.state.Unaligned(all, p.first && !whole); len(all) == 0 {
 		return nil
 	}
 	_, err := p.log(ctx, &state.Align{Copy: p.index, Series: all, Era: true})
@@ -201,7 +204,7 @@ func (p *pageCopy) flush(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return p.offer(ctx, refused)
+		return p.offer(ctx, &state.Bestow{Values: refused})
 	})
 }
 

@@ -40,11 +40,12 @@ func (r *replica) sparedSince(ctx context.Context, leaving []state.Leaving, sinc
 }
 
 // offer gives some copies the values that are later than their own.
-func (c *copies) offer(ctx context.Context, values []retention.Spared) error {
+func (c *copies) offer(ctx context.Context, entry *state.Bestow) error {
 	if !c.svc.Control.Topology().Has(cluster.Version7) {
 		return nil
 	}
-	return c.bestow(ctx, &state.Bestow{By: state.CopyWriter(c.index), Checked: c.state.Stats().Applied, Values: values})
+	entry.By, entry.Checked = state.CopyWriter(c.index), c.state.Stats().Applied
+	return c.bestow(ctx, entry)
 }
 
 // lastRefused returns the last point of each column of a part, among some of its points.

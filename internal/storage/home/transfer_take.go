@@ -177,6 +177,13 @@ func (c *copies) holdGivers(ctx context.Context, req *regroup.TakeRequest) {
 // follow does as the orders of a round say, until that ends.
 func (c *copies) follow(ctx context.Context, round uint64) error {
 	rt := c.svc.Runtime
+	if c.svc.Control.Topology().HasRules { // they decide when the copies expire
+		limited, cancel := rt.WithTimeout(ctx, stepTimeout)
+		err := c.svc.WatchRules(limited, c.watcher())
+		if cancel(); err != nil {
+			return err
+		}
+	}
 	var try uint32
 	for passes := 0; ; {
 		req, changed := c.transfers.order.current()

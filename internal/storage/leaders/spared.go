@@ -14,13 +14,14 @@ import (
 )
 
 //go:generate go tool msgp -file spared.go -o spared_gen.go -io=false -tests=false
-//msgp:vartuple BestowRequest SparedRequest SparedReply
+//msgp:vartuple BestowRequest SparedRequest SparedReply RecheckRequest
 //msgp:replace cluster.GroupID with:uint32
 
 // Package home serves these. They need cluster.Version7.
 var (
-	BestowMethod = rpc.NewMethod[BestowRequest, rpc.Empty]("home.Bestow")
-	SparedMethod = rpc.NewMethod[SparedRequest, SparedReply]("home.Spared")
+	BestowMethod  = rpc.NewMethod[BestowRequest, rpc.Empty]("home.Bestow")
+	SparedMethod  = rpc.NewMethod[SparedRequest, SparedReply]("home.Spared")
+	RecheckMethod = rpc.NewMethod[RecheckRequest, rpc.Empty]("home.Recheck")
 )
 
 // BestowRequest has a Modulus and a Generation as a part of a write has.
@@ -39,10 +40,17 @@ type SparedRequest struct {
 	Devices           []string // sorted; if not empty, only these count
 	First, Last       int64
 	Clock             int64
+	Traces            bool // the series' traces come too
 }
 
 // SparedReply answers that.
 type SparedReply struct{ Values []retention.Spared }
+
+// RecheckRequest may go to any group, whichever has the devices.
+type RecheckRequest struct {
+	Group cluster.GroupID
+	Entry state.Recheck
+}
 
 // valuesPerCall keeps a call small, though each value may be 4 KiB of text.
 const valuesPerCall = 1024
@@ -99,6 +107,18 @@ func (c *Client) Bestow(ctx context.Context, entry state.Bestow, since cluster.C
 	})
 }
 
+// Recheck returns once a cut covers the entry, even if that has no device. It may be repeated.
+func (c *Client) Recheck(ctx context.Context, group cluster.GroupID, entry state.Recheck) error {
+	req := RecheckRequest{Group: group, Entry: entry}
+	for rest := entry.Devices; ; {
+		n := min(len(rest), valuesPerCall)
+		req.Entry.Devices, rest = rest[:n], rest[n:]
+		if _, err := route.Call(ctx, c.Router, group, RecheckMethod, &req); err != nil || len(rest) == 0 {
+			return err
+		}
+	}
+}
+
 // MoveSpared gives the values that a request picks to the series that a renaming names, as part of a step that has the baton.
 // It returns how many they were. After an error each is under at least one name, and it may be repeated.
 func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedRequest, renaming series.Renaming) (int, error) {
@@ -116,9 +136,9 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 	copies, clearing := state.Bestow{}, state.Bestow{Mirror: true, Clock: pick.Clock}
 	moved := 0 // without stale markers
 	for _, v := range values {
-		to, err := renaming.Apply(v.Series)
+		to, err := rename(v.Series, renaming)
 		if err != nil {
-			return 0, cluster.Errorf(cluster.BadRequest, "%.300v cannot be renamed: %v", v.Series, err)
+			return 0, err
 		}
 		if to != v.Series {
 			copies.Values = append(copies.Values, retention.Spared{Series: to, Value: v.Value})
@@ -132,6 +152,38 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 		return 0, err
 	}
 	return moved, c.Bestow(ctx, clearing, cut)
+}
+
+// SendTraces comes before a step copies any point. The series that a renaming names then tell rules which windows are final.
+func (c *Client) SendTraces(ctx context.Context, pick SparedRequest, renaming series.Renaming) error {
+	cut, t, err := c.readSnapshot(ctx)
+	if err != nil || !t.HasRules {
+		return err
+	}
+	pick.Traces = true
+	values, err := c.readSpared(ctx, cut, t, pick)
+	if err != nil {
+		return err
+	}
+	entry := state.Bestow{Traces: true}
+	for _, v := range values {
+		to, err := rename(v.Series, renaming)
+		if err != nil {
+			return err
+		}
+		if to != v.Series {
+			entry.Values = append(entry.Values, retention.Spared{Series: to, Value: retention.Value{Has: true, T: v.Value.T}})
+		}
+	}
+	return c.Bestow(ctx, entry, nil)
+}
+
+func rename(from series.Series, renaming series.Renaming) (series.Series, error) {
+	to, err := renaming.Apply(from)
+	if err != nil {
+		return to, cluster.Errorf(cluster.BadRequest, "%.300v cannot be renamed: %v", from, err)
+	}
+	return to, nil
 }
 
 // ListSpared returns the values that a request picks.

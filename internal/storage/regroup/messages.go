@@ -87,6 +87,7 @@ type Changes struct {
 	Barred  []state.Barred
 	Cutoffs []retention.Rule
 	Spared  []retention.Spared // of its series; it needs cluster.Version7
+	Traces  []retention.Spared // likewise
 }
 
 // Changed is a series, with all the points that it may have gained.

@@ -257,8 +257,8 @@ func (z ChangedRun) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint32(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletes)))
@@ -306,6 +306,14 @@ func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Spared[za0006].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Spared", za0006)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Traces)))
+	for za0007 := range z.Traces {
+		o, err = z.Traces[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Traces", za0007)
 			return
 		}
 	}
@@ -463,6 +471,27 @@ func (z *Changes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Traces")
+			return
+		}
+		if cap(z.Traces) >= int(zb0008) {
+			z.Traces = (z.Traces)[:zb0008]
+		} else {
+			z.Traces = make([]retention.Spared, zb0008)
+		}
+		for za0007 := range z.Traces {
+			bts, err = z.Traces[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Traces", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -500,6 +529,10 @@ func (z *Changes) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0006 := range z.Spared {
 		s += z.Spared[za0006].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.Traces {
+		s += z.Traces[za0007].Msgsize()
 	}
 	return
 }

@@ -303,7 +303,7 @@ func (l *Lookups) rulesOut(k int, f *file, times []int64) bool {
 	if k < len(l.absent) && l.absent[k] == f {
 		return true
 	}
-	if !l.timesOf(f).Lacks(times) {
+	if i, j := head.Span(times, f.first, f.last); !l.timesOf(f).Lacks(times[i:j]) {
 		return false
 	}
 	l.absent = append(l.absent, make([]*file, max(0, k+1-len(l.absent)))...)

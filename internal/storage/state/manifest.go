@@ -217,6 +217,8 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.forgetEras()
 	s.forgetRetypings()
 	s.forgetSparings()
+	s.forgetTraces()
+	s.forgetLeftWork()
 	s.forgetTransits()
 	m, seals := &s.manifest, s.pinnedSeals()
 	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed <= s.Floor && !slices.Contains(seals, a.Sealed) })

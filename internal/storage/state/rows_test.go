@@ -215,3 +215,26 @@ func TestASnapshotHasTheBuriedTimesOfADeviceOnce(t *testing.T) {
 		t.Errorf("it takes %d bytes, and %d as release 0.6.1 reads it", now, old)
 	}
 }
+
+func TestEachIntegerOfALineIsCheckedAgainstItsFloatSeries(t *testing.T) {
+	const fields = 10
+	lines := func(at int64, middle series.Type) batch.Part { // the type of the middle device's last field
+		var b batch.Builder
+		for d, as := range [rowDevices]series.Type{series.Integer, middle, series.Integer} {
+			b.BeginLine(b.Device([]byte(series.NewDevice(map[string]string{"id": fmt.Sprint(d)}))), d)
+			for field := range fields - 1 {
+				b.Add(b.Name(fmt.Append(nil, field)), at, 1)
+			}
+			b.Add(b.Name(fmt.Append(nil, fields-1)).As(as), at, 1)
+		}
+		b.ListFields()
+		return b.Split(1)[0]
+	}
+	for _, stored := range []series.Type{series.Integer, series.Float} {
+		s := withRows()
+		s.commit(s.logged(t, lines(1, stored)))
+		if l, err := s.Lookups(lines(2, series.Integer).Data, nil); err != nil || l.typed != (stored == series.Float) {
+			t.Errorf("an integer for a series of type %v was misjudged: %v", stored, err)
+		}
+	}
+}

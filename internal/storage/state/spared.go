@@ -211,9 +211,16 @@ func (s *State) bestow(e *Bestow) {
 			continue
 		}
 		r := s.define(given.Series)
+		if e.Traces && e.Mirror {
+			s.dropTrace(r)
+			continue
+		} else if e.Traces {
+			s.watches.addTrace(r.id, given.Value.T)
+			continue
+		}
 		purgeFrom := s.sparings.now(r.id).PurgeFrom
 		if e.Mirror {
-			s.noteUntold(r)
+			s.leaveTrace(r)
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
 			purgeFrom = max(r.keepFrom, s.dueBefore(r, e.Clock))
 		}
@@ -225,7 +232,12 @@ func (s *State) bestow(e *Bestow) {
 func (e *Bestow) changes(s *State, given retention.Spared) bool {
 	r := s.index.find(given.Series)
 	if r == nil {
-		return given.Value.Has
+		return given.Value.Has && (!e.Traces || !e.Mirror)
+	}
+	if t, has := s.watches.traceAt(r.id, s.Applied); e.Traces && e.Mirror {
+		return has && t <= given.Value.T
+	} else if e.Traces {
+		return !has || t < given.Value.T
 	}
 	own := s.sparings.now(r.id).Value
 	if e.Mirror {

@@ -31,7 +31,7 @@ func (s *State) dropOrphans(e *Retain, freed *freeing) {
 			dead[r.device] = !s.mayLive(r.device, everyFile)
 		}
 		if _, lasts := slices.BinarySearch(e.Forever, series.Field(r.name)); dead[r.device] && !lasts {
-			s.noteUntold(r)
+			s.leaveTrace(r)
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
 			s.setSparing(r, retention.Value{}, max(r.keepFrom, s.sparings.now(r.id).PurgeFrom))
 		}
@@ -40,7 +40,7 @@ func (s *State) dropOrphans(e *Retain, freed *freeing) {
 
 // mayLive reports whether the heads or some slices may have a point of a device, or it is a copy whose points may be on their way.
 func (s *State) mayLive(d *device, among func(*file) bool) bool {
-	if t := s.openTransit(); t != nil && t.Round.Before.Of(d.key) != s.group {
+	if s.isArriving(d.key) {
 		return true
 	}
 	return slices.ContainsFunc(d.series, func(r *record) bool {

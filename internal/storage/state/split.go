@@ -94,10 +94,12 @@ func (s *State) disown(e *Split, split cluster.Split) {
 	for r := range s.eachSeries {
 		if !s.owns(r.device) {
 			eraser.erase(r)
+			s.dropTrace(r)
 		}
 	}
 }
 
+// owns goes by the hash alone, and so says nothing of a cluster that places devices by a map.
 func (s *State) owns(d *device) bool {
 	return s.Modulus == 0 || cluster.HomeOf(d.key, s.Modulus) == s.group
 }

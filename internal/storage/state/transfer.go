@@ -136,24 +136,49 @@ func (e *Align) apply(s *State, _ []byte) *Result {
 		if a.Whole && r.kind != series.Type(a.Type) {
 			s.retype(r, series.Type(a.Type), false)
 		}
-		if a.Whole && r.keepFrom < a.KeepFrom { // this group's cut-offs are a little behind
-			if e.Era && !s.eraEndedAfter(s.openTransit().From) { // no snapshot since then has read the copies
-				s.endEra()
-			}
-			r.keepFrom, s.latestCutoff, s.LastExpiry = a.KeepFrom, max(s.latestCutoff, a.KeepFrom), s.Applied
+		if !s.takesCutoff(r, &a) {
+			continue
+		}
+		if e.Era && !s.eraEndedAfter(s.openTransit().From) { // no snapshot since then has read the copies
+			s.endEra()
+		}
+		goesBack := a.KeepFrom < r.keepFrom
+		r.keepFrom, s.latestCutoff, s.LastExpiry = a.KeepFrom, max(s.latestCutoff, a.KeepFrom), s.Applied
+		if goesBack {
+			s.reopen(r)
 		}
 	}
 	return &Result{}
 }
 
-// Unaligned returns those of the series that an Align would change.
-func (s *State) Unaligned(all []Aligned) []Aligned {
+var allTimes = Erasure{math.MinInt64, math.MaxInt64}
+
+// takesCutoff reports whether a copy gets its original's. An earlier one must not bring back points that have expired here.
+func (s *State) takesCutoff(r *record, a *Aligned) bool {
+	if a.KeepFrom < r.keepFrom {
+		return s.followsGiver(r) && slices.Contains(a.Erased, allTimes)
+	}
+	return a.KeepFrom > r.keepFrom && (a.Whole || s.followsGiver(r))
+}
+
+// Unaligned returns those of the series that an Align would change. If none of their points has been copied yet, it has it empty
+// those whose cut-offs must go back.
+func (s *State) Unaligned(all []Aligned, uncopied bool) (some []Aligned) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.DeleteFunc(all, func(a Aligned) bool {
+	for _, a := range all {
 		r := s.index.find(a.Name)
-		return r == nil || len(a.Erased) == 0 && (!a.Whole || r.kind == series.Type(a.Type) && r.keepFrom >= a.KeepFrom)
-	})
+		if r == nil {
+			continue
+		}
+		if uncopied && a.KeepFrom < r.keepFrom && s.followsGiver(r) {
+			a.Erased = []Erasure{allTimes}
+		}
+		if len(a.Erased) > 0 || a.Whole && r.kind != series.Type(a.Type) || s.takesCutoff(r, &a) {
+			some = append(some, a)
+		}
+	}
+	return some
 }
 
 func (e *Ready) apply(s *State, _ []byte) *Result {
@@ -207,6 +232,9 @@ func (s *State) eraseStrangers(homes cluster.Homes) bool {
 	for r := range s.eachSeries {
 		if r.device != last {
 			last, stranger = r.device, homes.Of(r.device.key) != s.group
+		}
+		if stranger {
+			s.dropTrace(r)
 		}
 		if !stranger || r.leaving() && !s.mayShowShelved(r, everyFile) && !s.maySpare(r) {
 			continue

@@ -31,6 +31,12 @@ type watches struct {
 	outages []rule.Span
 	// Before this time, a series may have lost points to expiry of which it has no trace.
 	untold int64
+	traces map[uint32]trace // by series
+
+	// What backups need of the work that was left at an earlier index.
+	lags     []lag
+	erased   map[string]*erasedSpans // by device
+	erasedIn uint64                  // the latest Recheck.Epoch
 }
 
 type watch struct {
@@ -94,9 +100,11 @@ func anyPicks(filters []selector.Filter, s series.Series) bool {
 }
 
 // reads reports whether the rule depends on a series. Statistics are only of numbers.
-func (w *watch) reads(r *record) bool {
-	field := series.Field(r.name)
-	return (w.spec.Every == 0 || field == r.name) && anyPicks(w.series, series.Series{Name: field, Device: r.device.key})
+func (w *watch) reads(r *record) bool { return w.readsName(r.name, r.device.key) }
+
+func (w *watch) readsName(name string, device series.Device) bool {
+	field := series.Field(name)
+	return (w.spec.Every == 0 || field == name) && anyPicks(w.series, series.Series{Name: field, Device: device})
 }
 
 func (w *watch) readsFrom(d *device) bool {
@@ -122,10 +130,16 @@ func (ws *watches) settle() {
 }
 
 func (ws *watches) stored() *storedWatches {
-	if ws.version == 0 {
+	if ws.version == 0 && ws.erasedIn == 0 && len(ws.traces)+len(ws.erased) == 0 {
 		return nil
 	}
-	stored := &storedWatches{Version: ws.version, Beat: ws.beat, Outages: ws.outages, Untold: ws.untold}
+	stored := &storedWatches{Version: ws.version, Beat: ws.beat, Outages: ws.outages, Untold: ws.untold, Lags: ws.lags, ErasedIn: ws.erasedIn}
+	for _, id := range slices.Sorted(maps.Keys(ws.traces)) {
+		stored.Traces = append(stored.Traces, ws.traces[id])
+	}
+	for _, device := range slices.Sorted(maps.Keys(ws.erased)) {
+		stored.Erased = append(stored.Erased, *ws.erased[device])
+	}
 	for _, w := range ws.all {
 		stored.Watches = append(stored.Watches, w.stored())
 	}
@@ -134,7 +148,14 @@ func (ws *watches) stored() *storedWatches {
 
 func watchesOf(stored *storedWatches) (ws watches) {
 	if stored != nil {
-		ws = watches{version: stored.Version, beat: stored.Beat, outages: stored.Outages, untold: stored.Untold}
+		ws = watches{version: stored.Version, beat: stored.Beat, outages: stored.Outages, untold: stored.Untold, lags: stored.Lags, erasedIn: stored.ErasedIn}
+		ws.traces, ws.erased = map[uint32]trace{}, map[string]*erasedSpans{}
+		for _, t := range stored.Traces {
+			ws.traces[t.Series] = t
+		}
+		for _, e := range stored.Erased {
+			ws.erased[e.Of.Device] = &e
+		}
 		for i := range stored.Watches {
 			ws.all = append(ws.all, newWatch(&stored.Watches[i]))
 		}
@@ -148,6 +169,7 @@ func (e *Watch) apply(s *State, _ []byte) *Result {
 	if e.Version < ws.version {
 		return &Result{Stale: true}
 	}
+	s.noteLag()
 	var all []*watch
 	for _, spec := range e.Specs {
 		w := ws.named(spec.Name)
@@ -176,6 +198,7 @@ func (e *Watch) apply(s *State, _ []byte) *Result {
 
 func (e *Evaluate) apply(s *State, _ []byte) *Result {
 	ws := &s.watches
+	s.noteLag()
 	ws.beat = e.Now
 	if n := len(ws.outages); !e.Outage.Empty() {
 		outage := e.Outage
@@ -225,12 +248,30 @@ func (w *watch) report(r *rule.Report) {
 	for _, e := range r.Ended {
 		w.ended[e.Device] = e.Span
 	}
-	for _, device := range r.Released {
-		delete(w.holdings, device)
-	}
+	w.release(r.Released)
 	for _, h := range r.Holdings {
 		if w.holdings[h.Device] = h; h.Open {
 			delete(w.ended, h.Device)
+		}
+	}
+}
+
+// release takes the holdings of some devices. For one that has left, it is the alert that was to be handed over.
+func (w *watch) release(devices []string) {
+	hasLeft := map[string]bool{}
+	for _, device := range devices {
+		if _, holds := w.holdings[device]; !holds {
+			hasLeft[device] = true
+		}
+		delete(w.holdings, device)
+	}
+	if len(hasLeft) == 0 {
+		return
+	}
+	w.given = slices.Clone(w.given)
+	for i, g := range w.given {
+		if hasLeft[g.Device] {
+			w.given[i].Holding = rule.Holding{}
 		}
 	}
 }
@@ -242,6 +283,7 @@ func (s *State) advance(w *watch, a *rule.Advance) {
 		for d := range s.eachWatched(w) {
 			s.addHistory(w, d, a.Horizon)
 		}
+		w.recheck(s.watches.erasedAt(s.Applied))
 		w.doubtHoldings()
 	case w.due < a.LiveFrom:
 		for d := range s.eachWatched(w) {
@@ -295,8 +337,5 @@ func (s *State) eachWatched(w *watch) func(yield func(*device) bool) {
 }
 
 func (s *State) isWatched(w *watch, d *device) bool {
-	if t := s.openTransit(); t != nil && t.Round.Before.Of(d.key) != s.group || !s.owns(d) {
-		return false
-	}
-	return w.readsFrom(d) && s.mayLive(d, everyFile)
+	return !s.isArriving(d.key) && w.readsFrom(d) && s.mayLive(d, everyFile) // one that has left has no points
 }

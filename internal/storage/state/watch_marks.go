@@ -86,8 +86,7 @@ func (s *State) markFiles(files []manifest.Built, by Writer) {
 	}
 }
 
-// markErasure comes before a user's erasure of [first, last]. It marks only where the series has points, and no final window, as
-// the erasure may take the traces by which those are known.
+// markErasure comes before a user's erasure of [first, last]. It marks only where the series has points, and no final window.
 func (s *State) markErasure(r *record, first, last int64) {
 	if len(s.watches.all) == 0 {
 		return
@@ -95,11 +94,13 @@ func (s *State) markErasure(r *record, first, last int64) {
 	erased := s.extent(r).Meet(rule.Including(first, last))
 	for _, w := range s.watches.all {
 		if !erased.Empty() && w.reads(r) {
-			w.fresh.Add(r.device.key, erased.Meet(rule.Span{From: s.intactFrom(r, w.spec.Every), To: w.horizon}))
+			span := erased.Meet(rule.Span{From: s.intactFrom(r, w.spec.Every), To: w.horizon})
+			w.fresh.Add(r.device.key, span)
+			s.watches.noteErased(r.device.key, []string{r.name}, span)
 		}
 	}
-	if first < r.keepFrom && s.maySpare(r) {
-		s.noteUntold(r)
+	if first < r.keepFrom && s.maySpare(r) || s.sparings.now(r.id).Value.Within(first, last) {
+		s.leaveTrace(r)
 	}
 }
 
@@ -150,9 +151,10 @@ func (s *State) inheritMarks(w, former *watch) {
 	}
 }
 
-// isMarked keeps a device's series in the index, since only their names lead to their results.
-func (s *State) isMarked(d *device) bool {
-	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.earliestMark(d.key) < math.MaxInt64 })
+// rulesNeed keeps a series in the index for its trace, or for its device's marks, since only its name leads to its results.
+func (s *State) rulesNeed(r *record) bool {
+	_, isTraced := s.watches.traces[r.id]
+	return isTraced || slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.earliestMark(r.device.key) < math.MaxInt64 })
 }
 
 func (w *watch) earliestMark(device string) int64 {
@@ -165,8 +167,15 @@ func (w *watch) earliestMark(device string) int64 {
 	return earliest
 }
 
+func (s *State) hasStatistics(r *record) bool {
+	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.spec.Every > 0 && w.reads(r) })
+}
+
 // heldBack returns the latest cut-off up to one that leaves a series all its windows whose statistics are due or marked.
 func (s *State) heldBack(r *record, cutoff int64) int64 {
+	if s.followsGiver(r) {
+		return r.keepFrom
+	}
 	for _, w := range s.watches.all {
 		if w.spec.Every == 0 || cutoff <= r.keepFrom {
 			continue
@@ -179,15 +188,8 @@ func (s *State) heldBack(r *record, cutoff int64) int64 {
 	return cutoff
 }
 
-// noteUntold comes before a series loses the traces of its expired points.
-func (s *State) noteUntold(r *record) {
-	if len(s.watches.all) > 0 {
-		s.watches.untold = max(s.watches.untold, r.keepFrom)
-	}
-}
-
 // intactFrom returns a time from which a series has lost no point to expiry. With windows of some length, it is the start of one.
-// The spared value tells of that when the cut-off has gone back, as after a restore.
+// The spared value, or its trace, tells of that when the cut-off has gone back, as after a restore.
 func (s *State) intactFrom(r *record, every int64) int64 {
 	from, windows := r.keepFrom, chart.Windows{Every: max(every, 1)}
 	if start, _ := windows.Of(from); start >= s.watches.untold && !s.mayStoreExpired(r, start) {
@@ -195,6 +197,9 @@ func (s *State) intactFrom(r *record, every int64) int64 {
 	}
 	if spared := s.sparings.now(r.id).Value; spared.Has {
 		from = max(from, rule.Shift(spared.T, 1))
+	}
+	if t, has := s.watches.traceAt(r.id, s.Applied); has {
+		from = max(from, rule.Shift(t, 1))
 	}
 	if start, last := windows.Of(from); start < from {
 		return rule.Shift(last, 1)

@@ -123,7 +123,7 @@ func (w *watch) namesOn(d *device) (names []string) {
 func (s *State) IntactFrom(name series.Series, every int64) int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if r := s.index.find(name); r != nil && s.owns(r.device) {
+	if r := s.index.find(name); r != nil && s.isHomeOf(r.device) {
 		return s.intactFrom(r, every)
 	}
 	return math.MaxInt64

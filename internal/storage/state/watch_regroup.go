@@ -76,8 +76,8 @@ func (s *State) give(w *watch, d *device) {
 }
 
 func (e *HandOver) apply(s *State, _ []byte) *Result {
-	w, t := s.watches.named(e.Name), s.openTransit()
-	isArriving := func(g rule.Given) bool { return t != nil && t.Round.Before.Of(g.Device) != s.group }
+	w := s.watches.named(e.Name)
+	isArriving := func(g rule.Given) bool { return s.isArriving(g.Device) }
 	if w == nil || w.round == 0 || s.regroupedSince(e.Checked) || slices.ContainsFunc(e.Devices, isArriving) {
 		return &Result{Stale: true}
 	}
@@ -86,14 +86,35 @@ func (e *HandOver) apply(s *State, _ []byte) *Result {
 			s.define(series.Series{Name: name, Device: g.Device})
 		}
 		for _, span := range g.Spans {
+			s.watches.noteErased(g.Device, g.Names, span)
 			w.fresh.Add(g.Device, span.Meet(rule.Span{From: math.MinInt64, To: w.horizon}))
 			w.reached = max(w.reached, span.To)
 		}
 		if g.Holding.Open && !w.holdings[g.Device].Open {
 			w.holdings[g.Device] = g.Holding
+			w.backlog.Add(g.Device, rule.Span{From: g.Holding.Since, To: w.horizon}) // it may have ended before the next round
 			w.doubtHolding(g.Device)
 			w.voidRound(s.Applied)
 		}
 	}
 	return &Result{}
+}
+
+// followsGiver reports whether a series is a hidden copy that statistics read. Only its giver knows which of its points may expire.
+func (s *State) followsGiver(r *record) bool {
+	return len(s.watches.all) > 0 && s.isArriving(r.device.key) && s.hasStatistics(r)
+}
+
+// isArriving reports whether a round is under way, before which a device was another group's.
+func (s *State) isArriving(device series.Device) bool {
+	t := s.openTransit()
+	return t != nil && t.Round.Before.Of(device) != s.group
+}
+
+// isHomeOf goes by the generation that the group has last settled.
+func (s *State) isHomeOf(d *device) bool {
+	if homes := (cluster.Homes{Placed: s.transfers.placed}); homes.Placed != nil {
+		return homes.Of(d.key) == s.group
+	}
+	return s.owns(d)
 }

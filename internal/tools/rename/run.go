@@ -58,13 +58,16 @@ func (j *Job) Run(ctx context.Context, moves []*Move) error {
 		if err != nil {
 			return err
 		}
-		return j.moveSpared(ctx, nil, kept.Reached)
+		if err := j.moveSpared(ctx, nil, kept.Reached, true); err != nil {
+			return err
+		}
+		return j.moveSpared(ctx, nil, kept.Reached, false)
 	})
 }
 
 // moveSpared takes the devices of some moves, or else all. A device keeps its spared values only while it has points, so that
-// must come between the copy of a step and its erasure.
-func (j *Job) moveSpared(ctx context.Context, step []*Move, dueBy int64) error {
+// must come between the copy of a step and its erasure. Their times go ahead of the copy, for the sake of rules.
+func (j *Job) moveSpared(ctx context.Context, step []*Move, dueBy int64, ahead bool) error {
 	if !j.Change.Markers {
 		return nil
 	}
@@ -72,7 +75,9 @@ func (j *Job) moveSpared(ctx context.Context, step []*Move, dueBy int64) error {
 	for _, m := range step {
 		devices = append(devices, m.From.Labels)
 	}
-	moved, err := j.Cluster.MoveSpared(ctx, j.Change.sparedMove(slices.CompactFunc(devices, maps.Equal), dueBy))
+	move := j.Change.sparedMove(slices.CompactFunc(devices, maps.Equal), dueBy)
+	move.Ahead = ahead
+	moved, err := j.Cluster.MoveSpared(ctx, move)
 	j.Spared += moved
 	return err
 }
@@ -157,6 +162,9 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 	if first > last {
 		return last, tally{}, nil
 	}
+	if err := j.moveSpared(ctx, step, dueBy, true); err != nil {
+		return 0, tally{}, err
+	}
 	var sources, targets []client.Series
 	erase, moveOf := &client.Replacement{Reason: "renamed, the first to " + step[0].To.String()}, map[series.Series]*Move{}
 	for _, m := range step {
@@ -191,7 +199,7 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 	if _, failure := writer.Close(); err != nil || failure != nil {
 		return 0, tally{}, cmp.Or(err, explainRefusal(failure))
 	}
-	if err := j.moveSpared(ctx, step, dueBy); err != nil {
+	if err := j.moveSpared(ctx, step, dueBy, false); err != nil {
 		return 0, tally{}, err
 	}
 	erase.Start, erase.End, erase.UnchangedSince = client.At(time.Unix(0, first)), client.At(time.Unix(0, last+1)), in.Snapshot

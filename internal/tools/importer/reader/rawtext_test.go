@@ -10,11 +10,12 @@ import (
 func FuzzKeptSpacesChangeNoCell(f *testing.F) {
 	f.Add("a, b\n\n c , \n", uint8(0))
 	f.Add("a\t b\t\t c \t \n", uint8(1))
+	f.Add(`\"`, uint8(0))
 	f.Add("a, \"b\n\", c \r\r\n\n d,  \n, ", uint8(0))
 	f.Fuzz(func(t *testing.T, text string, delimiter uint8) {
 		comma := rune(",\t;|"[delimiter%4])
 		read := func(d dialect) (cells []string) {
-			d.delimiter = comma
+			d.delimiter, d.escape = comma, NoEscape // as package csv reads a backslash
 			if err := d.records(strings.NewReader(text), func(r *Row) error {
 				for c := range r.Cells {
 					cells = append(cells, r.Verbatim(c))
