@@ -14,6 +14,7 @@ const (
 	Version5             // those that came with 0.6.0
 	Version6             // those that came with 0.6.1
 	Version7             // those that came with 0.7.0
+	Version8             // those that came with 0.8.0
 
 	// NewestVersion is the newest cluster version that this build knows.
 	NewestVersion Version = iota
