@@ -290,7 +290,7 @@ func Open(cfg Config) (*Node, error) {
 	})
 	n.Backups, n.offload = n.newBackups(peers, disk), n.newOffload(peers)
 	n.Rules = rules.New(rules.Config{
-		Runtime: cfg.Runtime, Log: cfg.Log, Metrics: cfg.Metrics, Cores: cfg.Cores, Post: cfg.PostAlerts,
+		Runtime: cfg.Runtime, Log: cfg.Log, Metrics: cfg.Metrics, Cores: cfg.Cores, Post: cfg.PostAlerts, Bug: cfg.Bug,
 		Control: n.Control, Leaders: n.Leaders, Home: n.Home, Query: n.Query, Writer: n.Writer, Replace: n.Replace,
 	})
 	methodActivity.Handle(cfg.Net, n.serveActivity)

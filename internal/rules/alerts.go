@@ -26,15 +26,15 @@ type alerting struct {
 
 // liveAlerts finds out which alerts are open at the horizon. It goes on from what the last round left, so that it reads only new points.
 func (r *round) liveAlerts(ctx context.Context) error {
-	devices, err := r.group.State.WatchedDevices(r.Name)
-	if err != nil {
-		return err
-	}
 	a := &alerting{
 		round: r, screen: r.screenFor(), deadline: r.Runtime.Now() + roundTime,
 		was: map[series.Device]rule.Holding{}, recent: make(map[series.Device]int64, len(r.watch.Taken)), older: map[series.Device]bool{},
 	}
-	r.report.LiveFrom, r.devices = r.liveFrom, len(devices)
+	r.report.LiveFrom = r.liveFrom
+	devices, err := r.group.State.WatchedDevices(r.Name)
+	if r.devices = len(devices); err != nil {
+		return err
+	}
 	for _, h := range r.watch.Holdings {
 		a.was[h.Device], devices = h, append(devices, h.Device) // it may have lost all its points
 	}
@@ -65,7 +65,7 @@ func (r *round) liveAlerts(ctx context.Context) error {
 	}
 	slices.SortStableFunc(marks, func(a, b rule.Mark) int { return cmp.Compare(b.Span.From, a.Span.From) })
 	if err = r.inBatches(ctx, r.alerting, marks, tick/2, a.evaluate); err != nil {
-		r.task.screen = nil // it may have stored episodes that it has not noted
+		clear(a.screen.devices) // it may have stored episodes that it has not noted
 	}
 	return err
 }
@@ -107,7 +107,7 @@ func (a *alerting) evaluate(ctx context.Context, batch []job) error {
 			results = append(results, res)
 		}
 	}
-	if err := a.record(ctx, results); err != nil {
+	if err := a.record(ctx, a.own(results)); err != nil {
 		return err
 	}
 	return a.learn(ctx, findings)
@@ -202,9 +202,8 @@ func (a *alerting) conclude(f *finding) (res result, mayDiffer bool) {
 	if len(res.points) == 0 && !isRecent && !a.mayBeStored() && res.source.From == f.From {
 		return res, false
 	}
-	var err error
-	res.series, err = episodesOf(a.Name, f.device)
-	return res, err == nil
+	res.series = episodesOf(a.Name, f.device)
+	return res, true
 }
 
 // reportHolding adds what has changed of a device's alert to the round's report.
@@ -275,14 +274,13 @@ func (r *round) olderAlerts(ctx context.Context, batch []job) error {
 				j.Span = j.Hull(widen(s, 0))
 			}
 		}
-		if name, err := episodesOf(r.Name, j.device); err == nil {
-			results = append(results, result{name, j, r.transitions(found[j.device], j.Span)})
-			if points := results[len(results)-1].points; len(points) > 0 && points[len(points)-1].T >= r.liveFrom {
-				delete(r.task.screen.devices, j.device)
-			}
+		points := r.transitions(found[j.device], j.Span)
+		results = append(results, result{series: episodesOf(r.Name, j.device), source: j, points: points})
+		if len(points) > 0 && points[len(points)-1].T >= r.liveFrom {
+			delete(r.task.screen.devices, j.device)
 		}
 	}
-	return r.record(ctx, results)
+	return r.record(ctx, r.own(results))
 }
 
 // closeAlerts ends those of a rule that has been deleted.
@@ -294,11 +292,11 @@ func (r *round) closeAlerts(ctx context.Context) error {
 	}
 	var results []result
 	for _, h := range r.watch.Holdings {
-		if name, err := episodesOf(r.Name, h.Device); h.Open && err == nil {
-			results = append(results, result{series: name, points: []chart.Point{{T: r.horizon}}})
+		if h.Open {
+			results = append(results, result{series: episodesOf(r.Name, h.Device), source: job{device: h.Device}, points: []chart.Point{{T: r.horizon}}})
 		}
 	}
-	if _, err := r.insert(ctx, results); err != nil {
+	if _, err := r.insert(ctx, r.own(results)); err != nil {
 		return err
 	}
 	for _, h := range r.watch.Holdings {

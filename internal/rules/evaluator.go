@@ -59,9 +59,9 @@ func (e *evaluator) aggregate(ctx context.Context, names []series.Series, span r
 	})
 }
 
-// count returns how many points a batch has, or more than a step takes if even that is over the budget.
-func (e *evaluator) count(ctx context.Context, batch []job) (points int64, _ error) {
-	err := e.aggregate(ctx, seriesOf(batch), hull(batch), chart.Aggregation{Functions: chart.SetOf(chart.Count)}, func(a *chart.Aggregates, row chart.Row) {
+// count returns how many points some series have in a span, or more than a step takes if even that is over the budget.
+func (e *evaluator) count(ctx context.Context, names []series.Series, span rule.Span) (points int64, _ error) {
+	err := e.aggregate(ctx, names, span, chart.Aggregation{Functions: chart.SetOf(chart.Count)}, func(a *chart.Aggregates, row chart.Row) {
 		points += a.Count[row.From]
 	})
 	if cluster.Is(err, cluster.OverBudget) {

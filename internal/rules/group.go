@@ -67,15 +67,10 @@ type task struct {
 	isDear           bool // it has manyDevices, so it skips every other tick
 
 	// Only its rounds use these.
-	screen           *screen
-	changes, history sweeper
-	lookBack         int64 // if not zero, the longest step of findStarts
-}
-
-// sweeper is what rounds remember of one kind of marks.
-type sweeper struct {
-	backoff
-	order order
+	screen                 *screen
+	live, changes, history lane
+	storedInDoubt          rule.Span // the due time that was last evaluated, which stays due while the group is in doubt
+	lookBack               int64     // if not zero, the longest step of findStarts
 }
 
 func newGroup(s *Service, w home.Watcher, term uint64) *group {
@@ -105,6 +100,7 @@ func (g *group) task(sum *state.WatchSummary) *task {
 	}
 	if t.id != sum.Spec.ID && !t.running {
 		t.id, t.report, t.err, t.nextRound = sum.Spec.ID, nil, nil, 0
+		t.live, t.changes, t.history, t.storedInDoubt = lane{}, lane{}, lane{}, rule.Span{}
 	}
 	return t
 }
@@ -266,16 +262,17 @@ func (g *group) finish(r *round, err error) {
 	if r.unsure {
 		t.doubtUntil = now + doubtTime
 	}
-	if r.inDoubt || r.unsure {
-		r.report.Live, r.report.Done, r.report.Cleared = false, nil, nil
+	if r.inDoubt || r.unsure { // what is done waits in the backlog to be checked, so that the next leader goes on with the rest
+		r.report.Added = append(r.report.Added, r.report.Done...)
+		r.report.Live, r.report.Cleared = false, nil
 	}
 	t.running, t.report, t.err, t.nextRound = false, &r.report, err, now+marksEvery
 	t.isDear = r.devices > manyDevices
 	switch {
-	case r.inDoubt || r.unsure:
-		t.nextRound = t.doubtUntil
-	case r.unfinished && err == nil:
+	case r.unfinished && !r.unsure:
 		t.nextRound = now
+	case r.inDoubt || r.unsure:
+		t.nextRound = min(t.nextRound, t.doubtUntil)
 	}
 	g.wakeGroup.Notify()
 }

@@ -110,11 +110,11 @@ func movedTo(measurement string, device series.Device) series.Device {
 	return series.NewDevice(labels)
 }
 
-// episodesOf returns the series of a rule's episodes on a device. It fails if that has no room for another label.
-func episodesOf(name string, device series.Device) (series.Series, error) {
+// episodesOf returns the series of a rule's episodes on a device. It may be past the limits of a series.
+func episodesOf(name string, device series.Device) series.Series {
 	labels := labelsOf(device)
 	labels[rule.SourceLabel], labels[series.MeasurementLabel] = labels[series.MeasurementLabel], rule.EpisodeMeasurement
-	return series.New(name, labels)
+	return series.Series{Name: name, Device: series.NewDevice(labels)}
 }
 
 // outputs returns selectors of all that statistics may write, if they read some others.

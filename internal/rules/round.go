@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -41,9 +42,12 @@ type round struct {
 	devices    int // on which an alert was evaluated
 	unfinished bool
 	unsure     bool // a write has failed
+
+	rejected map[series.Device]error // in the step at hand
 }
 
-func (r *round) run(ctx context.Context) error {
+func (r *round) run(ctx context.Context) (err error) {
+	defer r.contain(&err)
 	if r.watch = r.group.State.Watch(r.Name); r.watch.Spec.ID != r.spec.ID || r.watch.Horizon != r.horizon {
 		return nil
 	}
@@ -57,45 +61,21 @@ func (r *round) run(ctx context.Context) error {
 	if r.Alert != nil {
 		live, older, history = r.liveAlerts, r.changedAlerts, r.olderAlerts
 	}
-	if err := live(ctx); err != nil {
-		return err
+	t := r.task
+	if due := (rule.Span{From: r.watch.Due, To: r.horizon}); r.inDoubt && r.Store != nil && t.storedInDoubt == due {
+		r.report.LiveFrom = r.horizon
+	} else if err = live(ctx); err == nil {
+		r.report.Live, t.storedInDoubt = true, due
 	}
-	r.report.Live = true
 	deadline := r.Runtime.Now() + roundTime
-	err := r.task.changes.try(ctx, r.Runtime, func(ctx context.Context) error {
-		return r.sweep(ctx, r.storing, &r.task.changes.order, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
-	})
+	r.sweep(ctx, r.storing, &t.changes, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
 	if !r.unfinished && !r.inDoubt {
-		_ = r.task.history.try(ctx, r.Runtime, func(ctx context.Context) error {
-			return r.sweep(ctx, r.recalling, &r.task.history.order, r.watch.Backlog, r.horizon, deadline, history, &r.report.Cleared)
-		})
+		r.sweep(ctx, r.recalling, &t.history, r.watch.Backlog, r.horizon, deadline, history, &r.report.Cleared)
 	}
-	r.unfinished = r.unfinished || len(r.report.Added) > 0 || r.report.HandedOver == handedAtOnce
-	return cmp.Or(err, r.task.history.err)
-}
-
-// backoff keeps older times that cannot be read, as in a store that hangs, from holding up every round. After each failure
-// the next try comes later, and may take longer.
-type backoff struct {
-	failures int
-	next     time.Duration
-	err      error // of the last try
-}
-
-func (b *backoff) try(ctx context.Context, rt sched.Runtime, work func(context.Context) error) error {
-	const mostFailures = 6
-	if rt.Now() < b.next {
-		return b.err
-	}
-	began := rt.Now()
-	ctx, cancel := rt.WithTimeout(ctx, time.Duration(1+b.failures)*callLimit)
-	defer cancel()
-	if b.err = work(ctx); b.err == nil {
-		b.failures = max(0, b.failures-1)
-	} else {
-		b.failures, b.next = min(b.failures+1, mostFailures), rt.Now()+2*(rt.Now()-began)
-	}
-	return b.err
+	err = cmp.Or(t.changes.failure(), t.history.failure(), err)
+	isLeft := r.unfinished || len(r.report.Added) > 0 || r.report.HandedOver == handedAtOnce
+	r.unfinished = isLeft && (err == nil || len(r.report.Done)+len(r.report.Cleared) > 0)
+	return err
 }
 
 // mayBeStored reports whether the times that are due may have results already, which no mark tells of.
@@ -105,26 +85,77 @@ func (r *round) jobOf(device series.Device, span rule.Span) job {
 	return job{span, device, r.group.State.WatchedNames(r.Name, device)}
 }
 
-// inBatches does jobs a few at a time, each batch in a turn. If they are many, it spreads them evenly over so long.
-func (r *round) inBatches(ctx context.Context, turns sched.Semaphore, marks []rule.Mark, spread time.Duration, do func(context.Context, []job) error) error {
+// inBatches does the live jobs a few at a time, each batch in a turn. If they are many, it spreads them evenly over so long.
+// It fails unless each is done, or has failed by itself and is put off.
+func (r *round) inBatches(ctx context.Context, turns sched.Semaphore, marks []rule.Mark, spread time.Duration, do func(context.Context, []job) error) (failure error) {
+	l := &r.task.live
+	l.begin(marks)
 	for end := r.Runtime.Now() + spread; len(marks) > 0; {
-		var batch []job
-		batch, marks = r.nextBatch(marks, func(rule.Span, rule.Span) bool { return true })
-		if rest := (end - r.Runtime.Now()) * time.Duration(len(batch)) / time.Duration(len(batch)+len(marks)); rest > 0 && len(marks) > 0 {
+		batch, rest := r.nextBatch(l, marks, func(rule.Span, rule.Span) bool { return true })
+		own := marks[:len(batch):len(batch)]
+		marks = rest
+		if b := l.setbacks[batch[0].device]; b.err != nil && !b.isPartial && l.wasted > roundTime {
+			if b.most > 1 || len(batch) > 1 {
+				return b.err
+			}
+			r.putOff(batch[0], b)
+			continue
+		}
+		if left := (end - r.Runtime.Now()) * time.Duration(len(batch)) / time.Duration(len(batch)+len(rest)); left > 0 && len(rest) > 0 {
 			// Groups that begin together drift apart.
-			if err := sched.Sleep(ctx, r.Runtime, time.Duration(r.Runtime.Rand()%uint64(2*min(rest, tick)))); err != nil {
+			if err := sched.Sleep(ctx, r.Runtime, time.Duration(r.Runtime.Rand()%uint64(2*min(left, tick)))); err != nil {
 				return err
 			}
 		}
 		if err := turns.Acquire(ctx, r.Runtime); err != nil {
 			return err
 		}
-		err := do(ctx, batch)
-		if turns.Release(); err != nil {
-			return err
+		err := r.step(ctx, l, batch, 2*callLimit, do)
+		turns.Release()
+		switch {
+		case err != nil && (r.unsure || ctx.Err() != nil || r.group.lease() <= 0):
+			if failure = cmp.Or(failure, err); l.wasted > roundTime {
+				return failure
+			}
+		case err != nil && len(batch) > 1:
+			r.retract(batch)
+			marks = append(slices.Clip(marks), own...)
+		default:
+			for _, j := range batch {
+				if b := l.setbacks[j.device]; b.err != nil {
+					r.putOff(j, b)
+				}
+			}
 		}
 	}
-	return nil
+	return failure
+}
+
+// putOff moves a live job that has failed to the backlog, so that the time which is due can go on.
+func (r *round) putOff(j job, b setback) {
+	r.report.Added = append(r.report.Added, rule.Mark{Device: j.device, Span: j.Span})
+	r.task.history.note(j.device, b)
+	if r.Alert == nil || b.isPartial {
+		return
+	}
+	delete(r.task.screen.devices, j.device)
+	own := func(h rule.Holding) bool { return h.Device == j.device }
+	if at := slices.IndexFunc(r.watch.Holdings, own); at >= 0 && !slices.ContainsFunc(r.report.Holdings, own) && !slices.Contains(r.report.Released, j.device) {
+		h := r.watch.Holdings[at]
+		h.Stale = true // nobody has seen whether it went on
+		r.report.Holdings = append(r.report.Holdings, h)
+	}
+}
+
+// retract takes what a batch has found of alerts out of the report, as it will be found again.
+func (r *round) retract(batch []job) {
+	has := map[series.Device]bool{}
+	for _, j := range batch {
+		has[j.device] = true
+	}
+	r.report.Holdings = slices.DeleteFunc(r.report.Holdings, func(h rule.Holding) bool { return has[h.Device] })
+	r.report.Released = slices.DeleteFunc(r.report.Released, func(d series.Device) bool { return has[d] })
+	r.report.Ended = slices.DeleteFunc(r.report.Ended, func(e rule.Ended) bool { return has[e.Device] })
 }
 
 // awaitTurn reports whether one has come within the time of a round.
@@ -135,10 +166,11 @@ func (r *round) awaitTurn(ctx context.Context, turns sched.Semaphore) bool {
 }
 
 // nextBatch takes the first marks that suit the first of all, each of another device.
-func (r *round) nextBatch(marks []rule.Mark, suits func(first, all rule.Span) bool) (batch []job, rest []rule.Mark) {
-	all, count, seen := marks[0].Span, 0, map[series.Device]bool{}
+func (r *round) nextBatch(l *lane, marks []rule.Mark, suits func(first, all rule.Span) bool) (batch []job, rest []rule.Mark) {
+	all, count, most, seen := marks[0].Span, 0, batchSeries, map[series.Device]bool{}
 	for _, m := range marks {
-		if all = all.Hull(m.Span); count >= batchSeries || seen[m.Device] || !suits(marks[0].Span, all) {
+		all, most = all.Hull(m.Span), min(most, l.mostWith(m.Device))
+		if count >= batchSeries || len(batch) >= most || seen[m.Device] || !suits(marks[0].Span, all) {
 			break
 		}
 		j := r.jobOf(m.Device, m.Span)
@@ -147,20 +179,24 @@ func (r *round) nextBatch(marks []rule.Mark, suits func(first, all rule.Span) bo
 	return batch, marks[len(batch):]
 }
 
-// sweep evaluates what marks have before some time, in their order, until a deadline. It lists the steps
-// that are done. After a failure it goes on with other devices.
-func (r *round) sweep(ctx context.Context, turns sched.Semaphore, order *order, marks []rule.Mark, before int64, deadline time.Duration,
+// sweep evaluates what marks have before some time, in their order, until a deadline. It lists the steps that are done.
+// The others stay marked, and the lane has why.
+func (r *round) sweep(ctx context.Context, turns sched.Semaphore, l *lane, marks []rule.Mark, before int64, deadline time.Duration,
 	do func(context.Context, []job) error, done *[]rule.Mark,
-) (failure error) {
+) {
+	if r.Runtime.Now() < l.restsUntil {
+		return
+	}
 	var queue []rule.Mark
 	for _, m := range marks {
 		if m.Span.To = min(m.Span.To, before); !m.Span.Empty() {
 			queue = append(queue, rule.Mark{Device: m.Device, Span: r.wholeWindows(m.Span)})
 		}
 	}
-	order.sort(queue)
+	l.order.sort(queue)
+	l.begin(queue)
 	var halves [][]job
-	for stepped := false; len(queue)+len(halves) > 0; {
+	for stepped := false; len(queue)+len(halves) > 0 && l.wasted <= roundTime; {
 		if r.unfinished = stepped && r.Runtime.Now() > deadline || ctx.Err() != nil || !r.awaitTurn(ctx, turns); r.unfinished {
 			break
 		}
@@ -168,23 +204,44 @@ func (r *round) sweep(ctx context.Context, turns sched.Semaphore, order *order, 
 		if n := len(halves) - 1; n >= 0 {
 			batch, halves = halves[n], halves[:n]
 		} else {
-			batch, queue = r.nextBatch(queue, func(first, all rule.Span) bool { return all.Length()/2 <= first.Length()/4*3+near })
-			order.served(batch)
+			batch, queue = r.nextBatch(l, queue, func(first, all rule.Span) bool { return all.Length()/2 <= first.Length()/4*3+near })
+			l.order.served(batch)
 		}
-		parts, err := r.divide(ctx, batch)
-		if err == nil && parts == nil {
-			err = do(ctx, batch)
-		}
+		parts, err := r.stepOrDivide(ctx, l, batch, do)
 		turns.Release()
-		for i := 0; i < len(batch) && err == nil && parts == nil; i++ {
-			*done = append(*done, rule.Mark{Device: batch[i].device, Span: batch[i].Span})
+		for _, j := range batch {
+			if m := (rule.Mark{Device: j.device, Span: j.Span}); err != nil && len(batch) > 1 {
+				queue = append(queue, m)
+			} else if parts == nil && l.setbacks[j.device].err == nil {
+				*done = append(*done, m)
+			}
 		}
-		halves, failure, stepped = append(halves, parts...), cmp.Or(failure, err), stepped || parts == nil
+		halves, stepped = append(halves, parts...), stepped || parts == nil
 	}
-	if failure == nil && r.unfinished && len(*done) == 0 {
-		return ctx.Err() // it has had no time for even one step
+	// Older times that cannot be read, as in a store that hangs, must not hold up every round.
+	l.restsUntil = r.Runtime.Now() + 2*l.wasted
+}
+
+// stepOrDivide does a batch, or returns its halves if it is too large.
+func (r *round) stepOrDivide(ctx context.Context, l *lane, batch []job, do func(context.Context, []job) error) (halves [][]job, _ error) {
+	if longest := l.setbacks[batch[0].device].longest; len(batch) == 1 && longest > 0 && batch[0].Length() > longest {
+		if halves = r.halveInTime(batch[0]); halves != nil {
+			return halves, nil
+		}
 	}
-	return failure
+	began := r.Runtime.Now()
+	err := r.step(ctx, l, batch, callLimit, func(ctx context.Context, batch []job) (err error) {
+		if halves, err = r.divide(ctx, batch); halves != nil {
+			return errDivided
+		} else if err != nil {
+			return err
+		}
+		return do(ctx, batch)
+	})
+	if err == nil && len(r.rejected) == len(batch) {
+		l.waste(r.Runtime.Now() - began)
+	}
+	return halves, err
 }
 
 func (e *evaluator) wholeWindows(span rule.Span) rule.Span {
@@ -197,24 +254,43 @@ func (e *evaluator) wholeWindows(span rule.Span) rule.Span {
 // divide returns the halves of a batch that has too many points for one step, the later one last. Otherwise it returns nil.
 func (e *evaluator) divide(ctx context.Context, batch []job) ([][]job, error) {
 	all, count := hull(batch), int64(len(seriesOf(batch)))
-	windows := chart.Windows{Every: max(1, e.spec.Every)}
-	middle, _ := windows.Of(all.From + int64(all.Length()/2))
-	if middle <= all.From || all.Length()/uint64(time.Second) <= uint64(batchWindows/max(1, count)) {
+	halves := e.halveInTime(job{all, batch[0].device, batch[0].names})
+	if half := len(batch) / 2; half > 0 && (halves != nil || e.Store == nil) {
+		halves = [][]job{batch[:half], batch[half:]}
+	}
+	all = rule.Span{From: rule.Shift(all.From, -e.margin()), To: min(rule.Shift(all.To, e.margin()), max(all.To, e.horizon))}
+	if halves == nil || all.Length()/uint64(time.Second) <= uint64(batchWindows/max(1, count)) {
 		return nil, nil
 	}
-	points, err := e.count(ctx, batch)
+	points, err := e.count(ctx, seriesOf(batch), all)
 	if err != nil {
 		return nil, err
 	}
+	windows := chart.Windows{Every: max(1, e.spec.Every)}
 	if points <= batchPoints && (e.Store == nil || min(points, count*windows.Touched(all.From, all.To-1, points)) <= batchWindows) {
 		return nil, nil
 	}
-	if half := len(batch) / 2; half > 0 {
-		return [][]job{batch[:half], batch[half:]}, nil
+	return halves, nil
+}
+
+// margin is how much a step reads on each side of its span.
+func (e *evaluator) margin() int64 {
+	if e.Alert == nil || e.Alert.IsSilence() {
+		return 0
 	}
-	earlier, later := batch[0], batch[0]
+	return 2 * e.Alert.For
+}
+
+// halveInTime returns nil if the halves of a job would read about as much as the whole.
+func (e *evaluator) halveInTime(j job) [][]job {
+	windows := chart.Windows{Every: max(1, e.spec.Every)}
+	middle, _ := windows.Of(j.From + int64(j.Length()/2))
+	if middle <= j.From || j.Length() <= uint64(e.margin()) {
+		return nil
+	}
+	earlier, later := j, j
 	earlier.To, later.From = middle, middle
-	return [][]job{{earlier}, {later}}, nil
+	return [][]job{{earlier}, {later}}
 }
 
 func hull(batch []job) rule.Span {

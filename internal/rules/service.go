@@ -31,6 +31,8 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 	Cores   int
+	// Bug, if set, hears of a panic in a round, which then only fails.
+	Bug func(err error, stack []byte)
 
 	Control *control.Client
 	Leaders *leaders.Client

@@ -30,7 +30,7 @@ func (r *round) liveStatistics(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !r.mayBeStored() {
+		if results = r.own(results); !r.mayBeStored() {
 			if conflicts, err := r.insert(ctx, results); err != nil || !conflicts {
 				return err
 			}
@@ -52,7 +52,7 @@ func (r *round) olderStatistics(ctx context.Context, batch []job) error {
 			r.dropExpiring(&results[i])
 		}
 	}
-	return r.record(ctx, results)
+	return r.record(ctx, r.own(results))
 }
 
 // dropExpiring leaves alone the windows that are final or begin before the cut-off, since a rename may yet bring their statistics.
@@ -79,9 +79,6 @@ func (e *evaluator) statistics(ctx context.Context, batch []job) ([]result, erro
 			}
 			places[series.Series{Name: name, Device: j.device}] = len(results)
 			for _, output := range outputNames[name] {
-				if len(output) > series.MaxNameBytes {
-					return nil, series.CheckName([]byte(output))
-				}
 				results = append(results, result{series: series.Series{Name: output, Device: into}, source: job{j.Span, j.device, j.names[i : i+1]}})
 			}
 		}

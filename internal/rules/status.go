@@ -62,7 +62,7 @@ func (s *Service) progressIn(w home.Watcher, watches []state.WatchSummary) (all 
 		}
 		switch lag := time.Duration(p.LagNanos); {
 		case failure != nil:
-			p.State, p.Reason = rule.CannotEvaluate, fmt.Sprintf("%.300v", failure)
+			p.State, p.Reason = rule.CannotEvaluate, fmt.Sprintf("%.600v", failure)
 		case !w.HasLeader():
 			p.State, p.Reason = rule.CannotEvaluate, fmt.Sprintf("group %d has no leader", w.Group)
 		case lag > mostLag:

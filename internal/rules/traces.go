@@ -77,9 +77,7 @@ func (c *catalog) resultsOf(source series.Series) (all []series.Series) {
 	measurement := source.ValueOf(series.MeasurementLabel)
 	for _, p := range c.programs {
 		if p.Alert != nil {
-			if name, err := episodesOf(p.Name, source.Device); err == nil {
-				all = append(all, name)
-			}
+			all = append(all, episodesOf(p.Name, source.Device))
 		}
 		for _, store := range claims(p) {
 			for i := 0; i < len(store.Functions) && store.Measurement == measurement && series.Field(source.Name) == source.Name; i++ {

@@ -1,12 +1,10 @@
 package promises
 
 import (
-	"errors"
 	"maps"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -17,11 +15,9 @@ func TestStatisticsFollowCorrectionsWhileLeadersKeepChanging(t *testing.T) {
 	if lags(t, false) {
 		t.Fatal("statistics lag with no fault")
 	}
-	var broken error
 	if lags(t, true) {
-		broken = errors.New("statistics lag by over a minute")
+		t.Error("statistics lag by over a minute while leaders change")
 	}
-	knownbug.Expect(t, "statistics_lag_while_leaders_change", broken, "statistics lag by over a minute")
 }
 
 func lags(t *testing.T, restarts bool) bool {
