@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the tests that mix this build with older releases: the one that it rolls from, and one that is too old.
+# Runs the tests that mix this build with older releases: those that it rolls from, and one that is too old.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -14,6 +14,7 @@ rolling=(
   TestAClusterGoesBackAfterItHasMovedAsAWhole
   TestACopyCapturesNoUpgradedMember
   TestBackupsGoOnThroughARollingUpgrade
+  TestTheReleaseBeforeTakesTheBackupsOfAHeldUpgrade
   TestSQLAnswersThroughoutAnUpgrade
   TestRulesBeginAfterARollingUpgrade
 )
@@ -36,6 +37,7 @@ beside() {
   grep -v '^=== ' "$work/log"
 }
 
+beside 0.7.0 357f716cd127400765ed132e11d4740421fa3f3d "${rolling[@]}"
 beside 0.6.1 113565f4a4f51b669b90fb5bf02f0f933b82476c "${rolling[@]}" "${too_old[@]}" # it is too old while it is held at version 5
 beside 0.6.0 c890e7a7df1aae9a58988c0aae92b0ef851347cc "${too_old[@]}"
 exit "$status"

@@ -111,6 +111,7 @@ func learn(ctx context.Context, node *admin.Client, change *rename.Change, comma
 		return err
 	}
 	change.Markers, change.Fresh = true, !slices.Contains(unfinished, command)
+	change.Losses = version.InUse >= int(versions.Version8)
 	fields, err := node.Fields(ctx)
 	change.Fields = map[string]admin.Field{}
 	for _, f := range fields {

@@ -92,7 +92,7 @@ func (a *attempt) run(ctx context.Context) error {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}
 	a.begin("uploading")
-	u := &uploads{attempt: a, cut: cut, generation: t.Generation(), taken: c.Taken, entries: c.Groups, stored: map[stored]bool{}}
+	u := &uploads{attempt: a, cut: cut, generation: t.Generation(), version: t.InUse(), taken: c.Taken, entries: c.Groups, stored: map[stored]bool{}}
 	if err := u.run(ctx); err != nil {
 		return err
 	}

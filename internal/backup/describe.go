@@ -48,6 +48,7 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 		return nil, err
 	}
 	d := &describer{Service: s, req: req, to: to, stored: stored, files: map[cluster.FileID]*archive.File{}}
+	d.contents = contentsAt(max(req.Version, s.Control.Topology().InUse()), req.Taken)
 	if err := d.readSeries(ctx); err != nil {
 		return nil, err
 	}
@@ -70,6 +71,7 @@ type describer struct {
 	image  archive.Image
 	reply  describeReply
 
+	contents    contents
 	loose       [8]looseFile
 	loosePoints int
 	holdsExpiry bool
@@ -95,6 +97,10 @@ func (d *describer) name(ctx context.Context, f *archive.File) (due []archive.Up
 
 func (d *describer) putImage(ctx context.Context) error {
 	data, entry := d.image.Encode()
+	entry.HoldsExpiry = d.holdsExpiry
+	if err := d.contents.mark(&entry, &d.image); err != nil {
+		return err
+	}
 	blobAs := func(upload archive.Upload) archive.Blob {
 		entry.ImageUpload = upload
 		return archive.ImageBlob(d.req.Ticket.ClusterID, d.req.Group, &entry)
@@ -106,7 +112,6 @@ func (d *describer) putImage(ctx context.Context) error {
 		}
 	}
 	d.reply.Entry = entry
-	d.reply.Entry.HoldsExpiry = d.holdsExpiry
 	d.reply.Entry.ImageUpload, d.reply.Entry.Checked = named, d.req.Began
 	return nil
 }
@@ -140,7 +145,7 @@ func (d *describer) readSeries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := d.addSpared(ctx, &d.image, d.req.Group, d.req.Index, sel.IDs, d.req.Taken); err != nil {
+		if err := d.addSpared(ctx, &d.image, d.req.Group, d.req.Index, sel.IDs, d.contents.dueBy); err != nil {
 			return err
 		}
 		for i := range reading.Views {

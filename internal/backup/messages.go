@@ -12,6 +12,7 @@ import (
 //msgp:vartuple ticket describeRequest describeReply object uploadRequest tally stepRequest stepReply loadRequest loadReply
 //msgp:vartuple reader readersReply
 //msgp:replace archive.Upload with:uint64
+//msgp:replace cluster.Version with:uint16
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -49,6 +50,8 @@ type describeRequest struct {
 	Generation uint64   // of the snapshot
 	Began      int64    // an archive.Catalogue.Time; zero from a node that would upload again all that is in doubt
 	Taken      int64    // the archive.Backup's, in Unix nanoseconds; zero from release 0.6.1, which scrubs nothing
+
+	Version cluster.Version // the cluster's, at the snapshot; zero from release 0.7.0
 }
 
 // object is a slice file in the store.
@@ -86,7 +89,7 @@ type stepRequest struct {
 	By          state.Writer
 	FirstGroups int                // as in the archive.Backup
 	Placement   *cluster.Placement // likewise
-	Recheck     bool               // it writes nothing, and has rules look again at the selected points; needs cluster.Version7
+	Recheck     bool               // it writes nothing, and has rules look again at the selected points; needs cluster.Version8
 }
 
 type stepReply struct {

@@ -162,8 +162,8 @@ func (z *describeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -182,6 +182,7 @@ func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendInt64(o, z.Began)
 	o = msgp.AppendInt64(o, z.Taken)
+	o = msgp.AppendUint16(o, uint16(z.Version))
 	return
 }
 
@@ -303,6 +304,18 @@ func (z *describeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint16
+			zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+			z.Version = cluster.Version(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -321,7 +334,7 @@ func (z *describeRequest) Msgsize() (s int) {
 	for za0001 := range z.Others {
 		s += msgp.StringPrefixSize + len(z.Others[za0001])
 	}
-	s += msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint16Size
 	return
 }
 

@@ -61,7 +61,7 @@ func (a *action) restoreSome(ctx context.Context, c *archive.Backup, steps stepR
 			return err
 		}
 		steps.By = by
-		if err := a.restorePoints(ctx, c, steps); err != nil || !a.Control.Topology().HasRules {
+		if err := a.restorePoints(ctx, c, steps); err != nil || !a.Control.Topology().HasRules || !a.Control.Topology().Has(cluster.Version8) {
 			return err
 		}
 		steps.Recheck = true

@@ -16,6 +16,9 @@ import (
 
 // listLeftToRules adds what the cluster that goes on from the backup must know to keep the results of its rules right.
 func (d *describer) listLeftToRules() error {
+	if !d.contents.leftToRules {
+		return nil
+	}
 	w, err := d.Home.Watcher(d.req.Group)
 	if err != nil {
 		return err
@@ -103,6 +106,9 @@ func (m *matcher) leftToMirror(had, wanted []*archive.Image) (left leftToRules) 
 }
 
 func (m *matcher) mirrorLeftToRules(ctx context.Context) error {
+	if !m.Control.Topology().Has(cluster.Version8) {
+		return nil
+	}
 	err := m.Leaders.Bestow(ctx, state.Bestow{By: m.req.By, Values: m.left.spent, Traces: true, Mirror: true}, nil)
 	if err == nil {
 		err = m.Leaders.Bestow(ctx, state.Bestow{By: m.req.By, Values: m.left.traces, Traces: true}, nil)

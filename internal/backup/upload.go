@@ -22,6 +22,7 @@ type uploads struct {
 	cut cluster.Cut
 
 	generation uint64 // of the cut
+	version    cluster.Version
 	taken      time.Time
 
 	entries []archive.Group
@@ -78,7 +79,10 @@ func (u *uploads) run(ctx context.Context) error {
 }
 
 func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
-	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.upload, true, u.base, u.others, u.generation, u.began.Time, u.taken.UnixNano()})
+	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{
+		Ticket: u.ticket, Group: group, Index: u.cut[group], Recheck: u.req.Recheck, Upload: u.upload, Catalogued: true, Base: u.base, Others: u.others,
+		Generation: u.generation, Began: u.began.Time, Taken: u.taken.UnixNano(), Version: u.version,
+	})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/backup/archive"
@@ -10,13 +11,42 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// A cluster whose upgrade is held takes from a later backup whatever it can store as it was.
+// contents says what a backup has beside the groups' own state. Until the cluster version rises, the release before must be able to
+// restore, verify and follow it.
+type contents struct {
+	version     cluster.Version // the cluster's
+	dueBy       int64           // the clock of Image.Due, or zero for none
+	leftToRules bool
+}
 
-// checkVersion refuses a restore that would bring wide or new slices, stale markers or spared values too early. It changes nothing.
+func contentsAt(version cluster.Version, taken int64) contents {
+	c := contents{version: version, leftToRules: version >= cluster.Version8}
+	if version >= cluster.Version7 {
+		c.dueBy = taken
+	}
+	return c
+}
+
+// mark completes the version of an image's entry, and fails if the cluster has not reached that.
+func (c contents) mark(entry *archive.Group, image *archive.Image) error {
+	if c.leftToRules && (entry.HoldsExpiry || image.HasRules()) { // an older release would run those rules without knowing what is lost
+		entry.Version = cluster.Version8
+	}
+	if entry.Version > c.version {
+		return fmt.Errorf("the image needs cluster version %d, and this node knows only of version %d", entry.Version, c.version)
+	}
+	return nil
+}
+
+// checkVersion refuses a restore that would bring anything too early, and changes nothing. A cluster at version 6 takes from a backup
+// of version 7 whatever it can store as it was.
 func (a *action) checkVersion(ctx context.Context, b *archive.Backup, req *stepRequest) error {
 	t := a.Control.Topology()
 	if t.Has(b.Version) {
 		return nil
+	}
+	if b.Version >= cluster.Version8 {
+		return needs(t, b.Version, "rules, or a record of lost points")
 	}
 	return a.eachPlan(ctx, b, req, func(p *plan) error {
 		if slices.ContainsFunc(p.image.Series, func(s archive.Series) bool { return series.IsStale(s.Name.Name) && p.wants(s.Name) }) {

@@ -2,6 +2,7 @@
 package e2e
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -44,7 +45,7 @@ func newSite(t *testing.T, nodes int) *site {
 
 func openSite(t *testing.T, opts local.Options) *site {
 	t.Helper()
-	opts.Binary = binary
+	opts.Binary = cmp.Or(opts.Binary, binary)
 	c, err := local.Start(t.Context(), opts)
 	if err != nil {
 		t.Fatal(err)

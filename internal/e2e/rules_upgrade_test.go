@@ -40,10 +40,15 @@ func TestRulesBeginAfterARollingUpgrade(t *testing.T) {
   {name: hot, alert: {devices: '{_measurement="m"}', when: x > 3}}]`)
 
 	s.shardline("admin", "upgrade", "--hold")
+	knowsRules := s.version() >= cluster.Version7
 	for i, url := range s.URLs() {
 		s.restartWith(i, s.Nodes()[i:i+1], older, binary)
 		write(10, hour+1+int64(i))
-		s.fails("finish the upgrade first", "rule", "apply", file, "--url", url)
+		if knowsRules {
+			s.shardline("rule", "apply", file, "--url", url)
+		} else {
+			s.fails("finish the upgrade first", "rule", "apply", file, "--url", url)
+		}
 		s.shardline("rule", "list", "--url", url)
 	}
 	s.shardline("admin", "upgrade", "--release")

@@ -39,7 +39,9 @@ func (m *Image) Encode() ([]byte, Group) {
 	for _, it := range slices.Concat(m.Registry...) {
 		g.RegistryIndex = max(g.RegistryIndex, it.Version)
 	}
-	if m.needsVersion7() {
+	if m.needsVersion8() {
+		g.Version = cluster.Version8
+	} else if m.needsVersion7() {
 		g.Version = cluster.Version7
 	}
 	return data, g
@@ -49,8 +51,13 @@ func (m *Image) Encode() ([]byte, Group) {
 func (m *Image) needsVersion7() bool {
 	hasMarkers := slices.ContainsFunc(m.Series, func(s Series) bool { return series.IsStale(s.Name.Name) })
 	hasRevocations := len(m.Registry) > int(registry.Grants) && slices.ContainsFunc(m.Registry[registry.Grants], registry.Item.IsRevocation)
-	return m.HasWideSlices() || m.HasNewSlices() || hasMarkers || len(m.Spared)+len(m.Due)+len(m.Traces)+len(m.Erased) > 0 || hasRevocations || len(m.Registry) > int(registry.Rules)
+	return m.HasWideSlices() || m.HasNewSlices() || hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations || m.HasRules()
 }
+
+func (m *Image) needsVersion8() bool { return len(m.Traces)+len(m.Erased) > 0 }
+
+// HasRules reports whether the image has the table of rules.
+func (m *Image) HasRules() bool { return len(m.Registry) > int(registry.Rules) }
 
 // HasWideSlices reports whether any file's span has several windows.
 func (m *Image) HasWideSlices() bool {

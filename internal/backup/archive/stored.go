@@ -72,7 +72,7 @@ type Group struct {
 	RegistryIndex uint64 `json:"registry_index,string,omitempty"`
 	// Checked is a Catalogue.Time, or zero. Those of its files that were last modified before then were found sound.
 	Checked int64 `json:"checked_ns,string,omitempty"`
-	// Version is cluster.Version7 if its image needs that, and otherwise zero.
+	// Version is the cluster version that its contents need, or zero if that is below cluster.Version7.
 	Version cluster.Version `json:"cluster_version,omitempty"`
 	// HoldsExpiry says that some of its points may be older than their retention, and have yet to get their statistics.
 	HoldsExpiry bool `json:"holds_expiry,omitempty"`

@@ -31,6 +31,8 @@ type Change struct {
 	// Markers says that the cluster stores stale markers, spared values and Fields.
 	Markers bool
 	Fields  map[string]admin.Field // by name
+	// Losses says that the cluster records the spans in which series have lost points.
+	Losses bool
 	// Fresh says that no earlier run is unfinished, so no points of the new series have come from the old ones.
 	Fresh bool
 }

@@ -68,7 +68,7 @@ func (j *Job) Run(ctx context.Context, moves []*Move) error {
 // moveSpared takes the devices of some moves, or else all. A device keeps its spared values only while it has points, so that
 // must come between the copy of a step and its erasure. Their times go ahead of the copy, for the sake of rules.
 func (j *Job) moveSpared(ctx context.Context, step []*Move, dueBy int64, ahead bool) error {
-	if !j.Change.Markers {
+	if !j.Change.Markers || ahead && !j.Change.Losses {
 		return nil
 	}
 	var devices []map[string]string
