@@ -15,7 +15,8 @@ What came and went later is forgotten as usual. Its memory is counted apart from
 
 Leases live only in the leader's memory, and reach the log only when the floor passes them. So a short export writes no entry. A new
 leader gives every pin one whole lease, and raises no floor for as long. Logging each renewal was the alternative: an entry every
-five seconds in each of up to 1,024 groups, for nothing that a restart needs.
+five seconds in each of up to 1,024 groups, for nothing that a restart needs. That was wrong, and from cluster version 8 on
+renewals are logged: see [the bug](bugs/restarting_node_stops_all_writes.md).
 
 A pin is revoked when its files take over an eighth of what a short disk can spare. The first rule, to revoke any pin on a short
 disk, would have refused a backup to the operator who needs it most.

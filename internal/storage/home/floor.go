@@ -11,12 +11,19 @@ import (
 const marksPerDelay = 16
 
 // keeper raises the floor. An index may be forgotten once no cut that was the latest in the last
-// FloorDelay lies below it. So the leader has a cut cover the index, and then waits on its own clock.
+// FloorDelay lies below it. So the leader has a cut cover the index, and then waits on its own clock. The other
+// replicas wait beside it, by the cuts that they hear of, so that a change of leader loses no time.
 // A clock that runs fast makes a snapshot expire early, with an error; it never changes an answer.
 type keeper struct {
 	chore
-	term  uint64
+	heard hearing
 	marks []mark // oldest first
+}
+
+// hearing stays the same for as long as a replica hears of every lease.
+type hearing struct {
+	loads int
+	term  uint64 // only while leases are not logged
 }
 
 type mark struct {
@@ -24,13 +31,37 @@ type mark struct {
 	at    time.Duration
 }
 
-func (r *replica) tidyDue() bool {
-	k, stats := &r.keeper, r.state.Stats()
-	if k.term != stats.Term {
-		// Readers told the leaders in between what they hold, so this one waits anew.
-		k.term, k.marks = stats.Term, nil
+// waitAnewIfUnsure gives readers a whole FloorDelay to renew their leases, if this replica may have missed any.
+func (r *replica) waitAnewIfUnsure(stats state.Counters) {
+	heard := hearing{loads: r.state.Loads()}
+	if !r.logsLeases() {
+		heard.term = stats.Term
+	}
+	if k := &r.keeper; k.heard != heard {
+		k.heard, k.marks = heard, nil
 		r.inheritPins()
 	}
+}
+
+// followFloor keeps a replica that does not lead ready to raise the floor.
+func (r *replica) followFloor() {
+	if r.keeper.busy() || !r.logsLeases() {
+		return
+	}
+	stats, cut, now := r.state.Stats(), r.svc.Control.KnownCut(), r.svc.Runtime.Now()
+	r.waitAnewIfUnsure(stats)
+	if int(r.group) < len(cut) {
+		if stats.LastChange = min(stats.LastChange, cut[r.group]); r.markDue(stats) {
+			r.keeper.marks = append(r.keeper.marks, mark{stats.LastChange, now})
+		}
+	}
+	r.nextFloor() // each forgets what is too old to matter
+	r.leases.held(now, r.svc.Tuning.FloorDelay)
+}
+
+func (r *replica) tidyDue() bool {
+	stats := r.state.Stats()
+	r.waitAnewIfUnsure(stats)
 	r.holdShownEdition()
 	r.judgePins()
 	_, unpin := r.changePins(0, 0)

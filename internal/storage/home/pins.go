@@ -11,13 +11,14 @@ import (
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/space"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // revokeRest lets a revoked pin's files leave the disks before the next pin is judged.
 const revokeRest = 2 * time.Second
 
-// leases are the indexes that exports and backups are reading. Only the leader knows them: it pins each as the
-// floor passes it, and unpins it when its lease lapses or is revoked. A lost lease fails its reader, explicitly.
+// leases are the indexes that exports and backups are reading. The leader logs their renewals, so every replica knows them.
+// It pins each as the floor passes it, and unpins it when its lease lapses or is revoked. A lost lease fails its reader, explicitly.
 type leases struct {
 	mu       locks.Mutex[leases]
 	byIndex  map[uint64]*lease
@@ -27,30 +28,69 @@ type leases struct {
 type lease struct {
 	renewed time.Duration
 	revoked error
+	logged  bool // renewed is when a Renew was applied
 }
 
-func (s *Service) serveHold(_ context.Context, req *leaders.Question) (*rpc.Empty, error) {
+var errLeaseLapsed = cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
+
+func (r *replica) logsLeases() bool { return r.svc.Control.Topology().Has(cluster.Version8) }
+
+func (s *Service) serveHold(ctx context.Context, req *leaders.Question) (*rpc.Empty, error) {
 	r, err := s.leader(req.Group)
 	if err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, r.leases.renew(req.Index, r.state.Readable(req.Index), s.Runtime.Now())
+	return &rpc.Empty{}, r.hold(ctx, req.Index)
+}
+
+// hold logs a renewal unless it is needless: the floor waits a whole FloorDelay after any change that is yet to come, and that
+// delay has one of its steps to spare.
+func (r *replica) hold(ctx context.Context, index uint64) error {
+	now, readable := r.svc.Runtime.Now(), r.state.Readable(index)
+	if readable && r.leases.loggedSince(index, now-r.svc.Tuning.FloorDelay/marksPerDelay) {
+		return nil
+	}
+	if err := r.leases.renew(index, readable, now); err != nil || !r.logsLeases() || index >= r.state.Stats().LastChange {
+		return err
+	}
+	_, result, err := r.propose(ctx, &state.Renew{Index: index}, nil)
+	if err == nil && result.Stale {
+		return errLeaseLapsed
+	}
+	return err
 }
 
 func (l *leases) renew(index uint64, readable bool, now time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.set(index, readable, lease{renewed: now})
+}
+
+func (l *leases) noteLogged(index uint64, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_ = l.set(index, true, lease{renewed: now, logged: true}) // one that this node has revoked stays so
+}
+
+func (l *leases) set(index uint64, readable bool, next lease) error {
 	if held := l.byIndex[index]; held != nil && held.revoked != nil {
 		return held.revoked
 	}
 	if !readable {
-		return cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
+		return errLeaseLapsed
 	}
 	if l.byIndex == nil {
 		l.byIndex = map[uint64]*lease{}
 	}
-	l.byIndex[index] = &lease{renewed: now}
+	l.byIndex[index] = &next
 	return nil
+}
+
+func (l *leases) loggedSince(index uint64, since time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	held := l.byIndex[index]
+	return held != nil && held.logged && held.renewed > since
 }
 
 // held returns the indexes whose leases are good, and forgets those that have lapsed.
@@ -64,10 +104,10 @@ func (l *leases) held(now, life time.Duration) []uint64 {
 func (l *leases) revoke(index uint64, why error, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.byIndex[index] = &lease{now, cluster.Errorf(cluster.SnapshotExpired, "the snapshot was given up, as %v", why)}
+	l.byIndex[index] = &lease{renewed: now, revoked: cluster.Errorf(cluster.SnapshotExpired, "the snapshot was given up, as %v", why)}
 }
 
-// inheritPins gives a new leader's pins a whole lease, as their readers renewed them elsewhere.
+// inheritPins gives each pin a whole lease.
 func (r *replica) inheritPins() {
 	pins, _ := r.state.Pins()
 	for _, pin := range pins {

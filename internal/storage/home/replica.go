@@ -59,6 +59,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 	r.upkeep = s.upkeep.Schedule(group, r.state, r.merge)
 	r.state.SealBegun, r.state.Fetch, r.state.FetchForWrite = s.wake, s.fetchForChore, s.fetchForWrite
 	r.state.Clock = s.Runtime
+	r.state.Renewed = func(index uint64) { r.leases.noteLogged(index, s.Runtime.Now()) }
 	r.initRepairs()
 	return r
 }
@@ -69,6 +70,7 @@ func (r *replica) patrol(ctx context.Context) {
 	r.dropOrphanedSteps(ctx)
 	if _, err := r.svc.leader(r.group); err != nil { // the entries of one that is behind the cut would hide that
 		r.scatter.forget()
+		r.followFloor()
 		return
 	}
 	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAsDue)

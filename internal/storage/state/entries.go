@@ -416,6 +416,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Recheck)
 	case kindEvaluate:
 		e = new(Evaluate)
+	case kindRenew:
+		e = new(Renew)
 	case kindCopy:
 		e = new(Copy)
 	default:

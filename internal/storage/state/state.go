@@ -70,6 +70,9 @@ type State struct {
 
 	liveFrom atomic.Pointer[int64] // see CodeRows; nil until rows may be coded
 
+	// Renewed, if set before the first entry, hears of each Renew. It must not use the state.
+	Renewed func(index uint64)
+
 	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
 	SealBegun sched.Signal
 	sealPlan  atomic.Pointer[sealPlan] // of an open job; not replicated
@@ -154,7 +157,7 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 		return &Result{}
 	}
 	switch entry.(type) {
-	case *Tidy, *Audit, *Compare, *ShareBars, *AgeBars:
+	case *Tidy, *Renew, *Audit, *Compare, *ShareBars, *AgeBars:
 	default:
 		s.LastChange = index
 	}
