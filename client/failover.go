@@ -102,6 +102,9 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call) *reply {
 	defer n.open.Add(-1)
 	began := time.Now()
 	resp, err := c.send(ctx, n, call)
+	if errors.Is(err, io.EOF) { // a caller could take that for the end of a stream
+		err = fmt.Errorf("%v: %w", err, io.ErrUnexpectedEOF)
+	}
 	if err != nil {
 		return &reply{node: n, err: err}
 	}

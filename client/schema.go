@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"net/http"
 )
 
 // Measurement is the names that the series with the same _db, _rp and _measurement have. Each of those three may be empty.
@@ -47,6 +48,12 @@ func (c *Client) Devices(ctx context.Context, f Filter, after map[string]string)
 		return nil, err
 	}
 	return list, nil
+}
+
+// CheckToken fails as a query would if the token may not read, as when it has been revoked or has expired.
+func (c *Client) CheckToken(ctx context.Context) error {
+	_, err := c.do(ctx, &call{method: http.MethodGet, path: "/api/v1/gateways", discards: true}) // the cheapest that needs a reader
+	return err
 }
 
 // KeepSnapshot keeps an answer's snapshot readable until ctx ends, and only then returns.

@@ -189,6 +189,35 @@ func TestSQLKeepsToTheTokensScope(t *testing.T) {
 	a.wantRefusal("TABLE m", value.InvalidPassword)
 }
 
+func TestARevokedTokenGetsNoFurtherRow(t *testing.T) {
+	t.Parallel()
+	s := newGuardedSite(t, 1)
+	s.wantAnswer(0, rootToken, "POST /write m x=1 1\nm x=2 2\nm x=3 3", "204")
+	token, address := s.asRoot("token", "create", "r", "--read", "{}"), s.startSQL()
+	var readers []*analyst
+	for _, query := range []string{"SELECT x FROM m", "SELECT x FROM m ORDER BY -x DESC", "SELECT value FROM lttb('x', 'epoch', now(), 3)"} {
+		a := s.signIn(address, "any", token)
+		a.want("DECLARE c CURSOR WITH HOLD FOR "+query+"; FETCH c", "1")
+		a.want("FETCH c", "2")
+		readers = append(readers, a)
+	}
+	s.asRoot("token", "revoke", "r")
+	for _, a := range readers {
+		a.wantRefusal("FETCH c", value.InvalidPassword)
+	}
+}
+
+func TestAnotherDatabaseNeverStandsInForAnEmptiedOne(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.wantAnswer(0, "", "POST /write?db=test m x=1 1", "204")
+	s.wantAnswer(0, "", "POST /write?db=plant m x=2 1", "204")
+	a := s.signIn(s.startSQL(), "test", "")
+	must(s.client.Delete(t.Context(), client.Deletion{Selectors: []string{`{_db="test"}`}}))
+	a.wantRefusal("SELECT x FROM m", value.UndefinedTable)
+	a.want(`SELECT value FROM lttb('x', 'epoch', now(), 3)`)
+}
+
 func TestSQLTableFunctions(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
@@ -300,7 +329,7 @@ func TestSQLIsWholeOrAnError(t *testing.T) {
 	node := httputil.NewSingleHostReverseProxy(must(url.Parse(s.URLs()[0])))
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case r.URL.Path == "/health" || r.URL.Query().Has("renew") || allowed.Add(-1) >= 0:
+		case r.URL.Path == "/health" || r.URL.Path == "/api/v1/gateways" || r.URL.Query().Has("renew") || allowed.Add(-1) >= 0:
 			node.ServeHTTP(w, r)
 		case stalls.CompareAndSwap(true, false):
 			_, _ = io.Copy(io.Discard, r.Body) // a server notices a hang-up only after the body

@@ -3,6 +3,7 @@ package exec
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -88,7 +89,7 @@ func copyBatches(ctx context.Context, n *tree.Scan, free <-chan *copiedBatch, fu
 	defer rows.Close()
 	for width := len(n.Columns); ; {
 		batch, err := rows.Next(ctx)
-		if isEnd(err) {
+		if errors.Is(err, tree.ErrEnd) {
 			return nil
 		} else if err != nil {
 			return err

@@ -6,7 +6,6 @@ package exec
 import (
 	"context"
 	"errors"
-	"io"
 	"iter"
 
 	"github.com/shardline/shardline/internal/sql/tree"
@@ -173,10 +172,6 @@ func (r *run) emitAll(rows []row, emit sink) error {
 	return nil
 }
 
-func isEnd(err error) bool {
-	return err == io.EOF //nolint:errorlint // an error that only wraps EOF, as of a broken connection, is a failure
-}
-
 func (r *run) drain(rows tree.Rows, emit sink) error {
 	defer rows.Close()
 	for {
@@ -184,7 +179,7 @@ func (r *run) drain(rows tree.Rows, emit sink) error {
 			return err
 		}
 		batch, err := rows.Next(r.call)
-		if isEnd(err) {
+		if errors.Is(err, tree.ErrEnd) {
 			return nil
 		}
 		if err == nil {
@@ -245,7 +240,7 @@ func (r *result) Next(ctx context.Context) ([][]value.Value, error) {
 	}
 	batch, err := r.rows.next()
 	if len(batch) == 0 && err == nil {
-		return nil, io.EOF
+		return nil, tree.ErrEnd
 	}
 	return batch, err
 }

@@ -46,7 +46,7 @@ func drain(ctx context.Context, rows tree.Rows) (n int, _ error) {
 	defer rows.Close()
 	for {
 		batch, err := rows.Next(ctx)
-		if n += len(batch); errors.Is(err, io.EOF) {
+		if n += len(batch); errors.Is(err, tree.ErrEnd) {
 			return n, nil
 		} else if err != nil {
 			return n, err
@@ -139,7 +139,7 @@ func TestCancellingStopsTheWork(t *testing.T) {
 	} {
 		for _, whole := range []bool{true, false} {
 			ctx, cancel := context.WithCancel(t.Context())
-			w := &watched{Table: table, atEnd: func() error { cancel(); return io.EOF }}
+			w := &watched{Table: table, atEnd: func() error { cancel(); return tree.ErrEnd }}
 			statement, call := ctx, t.Context()
 			if !whole {
 				statement, call = call, statement

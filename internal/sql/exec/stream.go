@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"errors"
 	"math"
 	"slices"
 
@@ -230,7 +231,7 @@ func (e *expansion) next() (_ row, ok bool, err error) {
 		if err = e.cancelled(); err != nil || e.rows == nil {
 			return e.nulls, false, err
 		}
-		if e.batch, err = e.rows.Next(e.call); isEnd(err) {
+		if e.batch, err = e.rows.Next(e.call); errors.Is(err, tree.ErrEnd) {
 			e.close()
 		} else if err != nil {
 			return nil, false, err

@@ -3,7 +3,6 @@ package function
 import (
 	"cmp"
 	"context"
-	"io"
 
 	"github.com/shardline/shardline/internal/sql/tree"
 	"github.com/shardline/shardline/internal/sql/value"
@@ -100,7 +99,7 @@ func (g *generated) Next(context.Context) ([][]value.Value, error) {
 		g.values = append(g.values, v)
 	}
 	if len(g.values) == 0 {
-		return nil, io.EOF
+		return nil, tree.ErrEnd
 	}
 	for i := range g.values {
 		g.rows = append(g.rows, g.values[i:i+1])

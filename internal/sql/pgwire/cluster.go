@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/client"
@@ -23,11 +24,14 @@ func SignInTo(cluster client.Config, memory source.Memory) func(context.Context,
 		}
 		own.RetryFor = signInRetry
 		brief, _ := client.New(own) // as before
-		trial := source.Open(source.Config{Client: brief, Database: database})
+		found := new(atomic.Bool)
+		trial := source.Open(source.Config{Client: brief, Database: database, Found: found})
 		defer trial.Close()
 		if err := trial.Take(ctx); err != nil {
 			return nil, err
 		}
-		return func() Snapshot { return source.Open(source.Config{Client: c, Database: database, Memory: memory}) }, nil
+		return func() Snapshot {
+			return source.Open(source.Config{Client: c, Database: database, Found: found, Memory: memory})
+		}, nil
 	}
 }

@@ -28,12 +28,13 @@ type conn struct {
 	ctx    context.Context // ends when the client leaves
 	end    context.CancelCauseFunc
 
-	socket   net.Conn
-	in       *pgproto3.Backend
-	arrivals chan []byte
-	arrived  []byte
-	out      []byte
-	broken   error // why nothing more can be sent
+	socket    net.Conn
+	in        *pgproto3.Backend
+	arrivals  chan []byte
+	arrived   []byte
+	arrivedAt time.Time // of the latest bytes that the decoder has got
+	out       []byte
+	broken    error // why nothing more can be sent
 
 	id      uint32
 	secret  [4]byte
@@ -97,6 +98,7 @@ func (c *conn) Read(into []byte) (int, error) {
 		}
 		select {
 		case c.arrived = <-c.arrivals:
+			c.arrivedAt = time.Now()
 		case <-c.expirePortals():
 		case <-c.ctx.Done():
 			return 0, net.ErrClosed

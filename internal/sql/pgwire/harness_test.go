@@ -3,6 +3,8 @@ package pgwire
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -43,11 +45,17 @@ type memorySnapshot struct {
 
 func (s memorySnapshot) Databases(context.Context) ([]string, error) { return []string{"wind"}, nil }
 func (memorySnapshot) Take(context.Context) error                    { return nil }
+func (memorySnapshot) CheckToken(context.Context) error              { return nil }
 func (s memorySnapshot) Close()                                      { s.h.open.Add(-1) }
 
 func (s memorySnapshot) Table(ctx context.Context, schema, name string) (tree.Table, error) {
-	if name == "stalled" {
+	switch name {
+	case "stalled":
 		return stalledTable{smallTable(), s.h.stalled}, nil
+	case "cut":
+		return brokenTable{smallTable(), io.EOF}, nil
+	case "hung_up":
+		return brokenTable{smallTable(), fmt.Errorf("posting: %w", io.EOF)}, nil
 	}
 	return s.Catalog.Table(ctx, schema, name)
 }

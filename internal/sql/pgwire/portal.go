@@ -3,7 +3,6 @@ package pgwire
 import (
 	"context"
 	"errors"
-	"io"
 	"slices"
 	"time"
 
@@ -40,13 +39,15 @@ type result struct {
 	ctx      context.Context
 	stop     context.CancelCauseFunc
 	usedAt   time.Time
+	// The cluster has accepted the token since then, if the query has read anything of it.
+	checkedAt time.Time
 
 	rows   tree.Rows
 	unread [][]value.Value
-	end    error // io.EOF, or why there are no more rows
+	end    error // tree.ErrEnd, or why there are no more rows
 }
 
-// next returns up to so many rows, which last until the next call; or io.EOF.
+// next returns up to so many rows, which last until the next call; or tree.ErrEnd.
 func (r *result) next(most int64) (rows [][]value.Value, err error) {
 	for len(r.unread) == 0 && r.end == nil {
 		if err = r.ctx.Err(); err == nil && r.rows == nil {
@@ -69,7 +70,7 @@ func (r *result) finish(why error) {
 	if r.end != nil {
 		return
 	}
-	if r.end, r.unread = why, nil; !errors.Is(why, io.EOF) && r.ctx.Err() != nil {
+	if r.end, r.unread = why, nil; !errors.Is(why, tree.ErrEnd) && r.ctx.Err() != nil {
 		r.end = context.Cause(r.ctx)
 	}
 	r.stop(r.end)
@@ -110,7 +111,7 @@ func (c *conn) openPortal(s *statement, m *pgproto3.Bind) (*portal, error) {
 }
 
 func (c *conn) bindQuery(query *syntax.Select, s *statement, m *pgproto3.Bind) (*result, error) {
-	r := &result{budget: c.server.Budget, snapshot: c.snapshot(), usedAt: time.Now()}
+	r := &result{budget: c.server.Budget, snapshot: c.snapshot(), usedAt: time.Now(), checkedAt: time.Now()}
 	r.ctx, r.stop = context.WithCancelCause(c.ctx)
 	err := c.stoppably(r.ctx, r.stop, func() error {
 		if _, isCursor := s.command.(*syntax.Declare); isCursor { // a table function would wait for the first FETCH
@@ -197,13 +198,28 @@ func (c *conn) expirePortals() <-chan time.Time {
 	return time.After(soonest)
 }
 
+// checkToken comes before any rows are given out, since they may have been read long ago. The token must have been good after
+// the client asked for them, and lately.
+func (c *conn) checkToken(r *result) error {
+	const lately = time.Second
+	now := time.Now()
+	if !r.checkedAt.Before(c.arrivedAt) && now.Sub(r.checkedAt) < lately {
+		return nil
+	}
+	r.checkedAt = now
+	return r.snapshot.CheckToken(r.ctx)
+}
+
 // read passes up to so many of a result's rows to use, and returns how many.
 func (c *conn) read(r *result, most int64, use func(row []value.Value) error) (count int64, _ error) {
 	err := c.stoppably(r.ctx, r.stop, func() error {
 		for count < most {
 			rows, err := r.next(most - count)
-			if errors.Is(err, io.EOF) {
+			if errors.Is(err, tree.ErrEnd) {
 				return nil
+			}
+			if err == nil {
+				err = c.checkToken(r)
 			}
 			for i := 0; i < len(rows) && err == nil; i++ {
 				if err = use(rows[i]); err == nil {

@@ -27,6 +27,8 @@ type Snapshot interface {
 	catalog.Source
 	// Take fixes it now. Otherwise its first use does.
 	Take(context.Context) error
+	// CheckToken fails if the cluster would no longer give what has been read of it.
+	CheckToken(context.Context) error
 	Close()
 }
 

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/shardline/shardline/internal/sql/sqltest"
+	"github.com/shardline/shardline/internal/sql/tree"
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
@@ -198,4 +200,44 @@ func FuzzMessages(f *testing.F) {
 			t.Fatal(log)
 		}
 	})
+}
+
+type brokenRows struct {
+	tree.Rows
+	why error
+}
+
+func (r brokenRows) Next(ctx context.Context) ([][]value.Value, error) {
+	rows, err := r.Rows.Next(ctx)
+	if err != nil {
+		return nil, r.why
+	}
+	return rows, nil
+}
+
+type brokenTable struct {
+	tree.Table
+	why error
+}
+
+func (t brokenTable) Scan(ctx context.Context, columns []int) (tree.Rows, error) {
+	rows, err := t.Table.Scan(ctx, columns)
+	return brokenRows{rows, t.why}, err
+}
+
+func TestAClosedConnectionIsNotTheLastRow(t *testing.T) {
+	h := start(t, Config{}, "")
+	for _, table := range []string{"cut", "hung_up"} {
+		for _, sql := range []string{"TABLE %s", "SELECT count(*) FROM %s", "COPY %s TO STDOUT", "BEGIN; DECLARE c CURSOR FOR TABLE %s; FETCH ALL c"} {
+			h.wantCode(h.run(h.connect(), fmt.Sprintf(sql, table)), value.SystemError)
+		}
+	}
+
+	conn := h.connect()
+	results := conn.Exec(t.Context(), "TABLE stalled")
+	<-h.stalled
+	h.check(conn.Conn().(*net.TCPConn).CloseWrite())
+	if results.Close() == nil {
+		t.Error("a statement that its client's half-close had stopped succeeded")
+	}
 }

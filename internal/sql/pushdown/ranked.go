@@ -2,7 +2,6 @@ package pushdown
 
 import (
 	"errors"
-	"io"
 	"slices"
 
 	"github.com/shardline/shardline/internal/sql/exec"
@@ -49,7 +48,7 @@ func (r *rewriter) run(n tree.Node) *tree.Values {
 	for {
 		batch, err := rows.Next(r.ctx)
 		if err != nil {
-			if !errors.Is(err, io.EOF) {
+			if !errors.Is(err, tree.ErrEnd) {
 				r.err = err
 			}
 			return all

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -30,7 +31,9 @@ type Memory interface {
 type Config struct {
 	Client   *client.Client
 	Database string // as a write names it: DB or DB/RP
-	Memory   Memory
+	// Found, if set, is shared by a connection's statements. It notes that the database has existed, so that no other stands in for it.
+	Found  *atomic.Bool
+	Memory Memory
 	// PageBytes is the most that a scan holds while it joins fields into rows. The default is 16 MiB.
 	PageBytes int
 }
@@ -48,7 +51,7 @@ type Snapshot struct {
 
 // Open returns a Snapshot that is still to be taken.
 func Open(cfg Config) *Snapshot {
-	cfg.PageBytes = cmp.Or(cfg.PageBytes, 16<<20)
+	cfg.PageBytes, cfg.Found = cmp.Or(cfg.PageBytes, 16<<20), cmp.Or(cfg.Found, new(atomic.Bool))
 	return &Snapshot{Config: cfg, release: func() {}}
 }
 
@@ -70,7 +73,7 @@ func (s *Snapshot) Take(ctx context.Context) error {
 		byDatabase[name] = append(byDatabase[name], m)
 	}
 	s.databases = slices.Sorted(maps.Keys(byDatabase))
-	chosen, err := choose(s.Database, s.databases)
+	chosen, err := s.choose()
 	if err != nil {
 		return err
 	}
@@ -88,6 +91,14 @@ func (s *Snapshot) Take(ctx context.Context) error {
 	return nil
 }
 
+// CheckToken asks the cluster nothing unless the snapshot has been taken.
+func (s *Snapshot) CheckToken(ctx context.Context) error {
+	if s.tables == nil {
+		return nil
+	}
+	return s.Client.CheckToken(ctx)
+}
+
 // databaseName is the same for all the ways in which one database may be stored or asked for.
 func databaseName(name, policy string) string {
 	d, err := series.ParseDatabase(cmp.Or(name, plan.Unnamed), policy)
@@ -100,8 +111,12 @@ func databaseName(name, policy string) string {
 	return d.Name + "/" + d.Policy
 }
 
-func choose(wanted string, known []string) (string, error) {
-	if name := databaseName(wanted, ""); len(known) == 0 || slices.Contains(known, name) {
+func (s *Snapshot) choose() (string, error) {
+	name, known := databaseName(s.Database, ""), s.databases
+	if slices.Contains(known, name) {
+		s.Found.Store(true)
+	}
+	if len(known) == 0 || s.Found.Load() {
 		return name, nil
 	}
 	if len(known) == 1 {
@@ -109,7 +124,7 @@ func choose(wanted string, known []string) (string, error) {
 	}
 	const shown = 20
 	return "", value.Errorf(value.InvalidCatalogName, "database %q does not exist: name one such as %s",
-		wanted, strings.Join(known[:min(len(known), shown)], ", "))
+		s.Database, strings.Join(known[:min(len(known), shown)], ", "))
 }
 
 func (s *Snapshot) newTables(all []client.Measurement) map[string]*Table {

@@ -3,7 +3,6 @@ package source
 import (
 	"context"
 	"errors"
-	"io"
 	"iter"
 
 	"github.com/shardline/shardline/internal/sql/tree"
@@ -75,7 +74,7 @@ func (s *stream) Next(ctx context.Context) (rows [][]value.Value, _ error) {
 	if s.err == nil {
 		var more bool
 		if rows, s.err, more = s.next(); !more {
-			s.err = io.EOF
+			s.err = tree.ErrEnd
 		}
 	}
 	return rows, s.err

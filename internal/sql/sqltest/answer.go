@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"strconv"
@@ -148,7 +147,7 @@ func Bind(ctx context.Context, catalog tree.Catalog, text string, settings *valu
 func read(ctx context.Context, rows tree.Rows, columns []value.Column, settings *value.Settings) Answer {
 	for a := (Answer{Columns: columns}); ; {
 		batch, err := rows.Next(ctx)
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, tree.ErrEnd) {
 			return a
 		} else if err != nil {
 			return Answer{Err: err}

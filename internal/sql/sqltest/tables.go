@@ -3,7 +3,6 @@ package sqltest
 
 import (
 	"context"
-	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -63,7 +62,7 @@ type scan struct {
 func (s *scan) Next(context.Context) ([][]value.Value, error) {
 	n, width := min(len(s.left), len(s.batch)), len(s.columns)
 	if n == 0 {
-		return nil, io.EOF
+		return nil, tree.ErrEnd
 	}
 	for i, row := range s.left[:n] {
 		s.batch[i] = s.values[i*width : (i+1)*width]

@@ -5,6 +5,7 @@ package tree
 
 import (
 	"context"
+	"errors"
 
 	"github.com/shardline/shardline/internal/sql/value"
 )
@@ -28,9 +29,12 @@ type Table interface {
 	Explain() string
 }
 
+// ErrEnd follows the last row of a whole stream. It is not io.EOF, which any broken connection can give.
+var ErrEnd = errors.New("the rows have ended")
+
 // Rows is a stream of rows.
 type Rows interface {
-	// Next returns some rows, or io.EOF and none. The caller may reorder and overwrite the outer slice, but not the rows.
+	// Next returns some rows, or ErrEnd and none. The caller may reorder and overwrite the outer slice, but not the rows.
 	// Both last until the next call. The values in them, with their text, last for good.
 	Next(ctx context.Context) ([][]value.Value, error)
 	Close()
@@ -49,6 +53,8 @@ type Function struct {
 	TakesNulls bool
 	// Stable says that the result also depends on the settings or the catalog.
 	Stable bool
+	// MakesGroups says that an aggregate can give a group that has no row, so that it matters even if nothing reads it.
+	MakesGroups bool
 
 	// Eval is the body of a Scalar.
 	Eval Body
