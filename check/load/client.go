@@ -133,6 +133,17 @@ func (c *Client) Readiness(ctx context.Context, id int) int {
 	return response.status
 }
 
+// WhyNotReady returns the body of a node's /ready, or why there is none.
+func (c *Client) WhyNotReady(ctx context.Context, id int) string {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	_, body, err := c.roundTrip(ctx, c.all()[id], http.MethodGet, "/ready", nil, nil)
+	if len(body) == 0 {
+		return fmt.Sprint(err)
+	}
+	return strings.TrimSpace(string(body))
+}
+
 // Metric returns the value of a node's metric that has no labels.
 func (c *Client) Metric(ctx context.Context, id int, name string) (float64, error) {
 	_, text, err := c.roundTrip(ctx, c.all()[id], http.MethodGet, "/metrics", nil, nil)

@@ -293,7 +293,7 @@ func (c *Cluster) await(ctx context.Context, nodes ...int) error {
 			case <-n.process.Ended():
 				return fmt.Errorf("%s ended by itself; see %s.log", n.name, n.disk)
 			case <-ctx.Done():
-				return fmt.Errorf("%s is not ready; see %s.log: %w", n.name, n.disk, ctx.Err())
+				return fmt.Errorf("%s is not ready (%s); see %s.log: %w", n.name, c.Client.WhyNotReady(context.WithoutCancel(ctx), i), n.disk, ctx.Err())
 			case <-time.After(50 * time.Millisecond):
 			}
 		}

@@ -163,7 +163,7 @@ func (n *Node) Ready() error {
 		return fmt.Errorf("%d slices have yet to be checked", left)
 	}
 	if !n.Repair.Restored() {
-		return errors.New("the slices are being restored")
+		return errors.New("the slices are being restored" + n.Repair.Obstacle())
 	}
 	n.mu.Lock()
 	replicas := n.replicas

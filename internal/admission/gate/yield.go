@@ -46,7 +46,12 @@ func (c *Cores) QueriesQueue() bool {
 
 // Yield is called between the steps of a long chore, which holds no turn. It fails only when ctx has ended. c may be nil.
 func (c *Cores) Yield(ctx context.Context) error {
-	for c.QueriesQueue() {
+	return c.YieldWhile(ctx, func() bool { return true })
+}
+
+// YieldWhile is Yield for a chore that can become urgent.
+func (c *Cores) YieldWhile(ctx context.Context, canWait func() bool) error {
+	for c.QueriesQueue() && canWait() {
 		pause := c.yielding.pause(c.rt.Now())
 		if pause == 0 {
 			break

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/space"
 )
@@ -24,6 +26,10 @@ func (s *Store) RestoreSoon(ctx, patience context.Context, ref *cluster.FileRef,
 	turns, use := s.repairing, space.Copy
 	if ref.Offloaded() { // the store may hang, or have more than the disks can take, and repairs and writes must go on
 		turns, use = s.recalling, space.Backfill
+	}
+	if copies <= 1 && !ref.Offloaded() {
+		s.lastCopies.Add(1)
+		defer s.lastCopies.Add(-1)
 	}
 	s.awaitOwnMerge(patience, ref)
 	for s.inherit(ctx, ref); !s.hasSoundCopy(ctx, ref); {
@@ -48,6 +54,12 @@ func (s *Store) RestoreSoon(ctx, patience context.Context, ref *cluster.FileRef,
 		release()
 	}
 	return nil
+}
+
+// rest follows each burst of repairs. They also give way to queries, but not while a further fault could stop the service or lose a file.
+func (s *Store) rest(worked time.Duration) {
+	_ = s.cfg.Background.Spend(context.Background(), pace.Repair, pace.Step{Core: worked})
+	_ = s.cfg.Turns.YieldWhile(context.Background(), func() bool { return s.lastCopies.Load() == 0 && (s.Restored == nil || s.Restored()) })
 }
 
 // CopyTo is Restore on another node. It gives up when that node is gone.

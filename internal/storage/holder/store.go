@@ -5,7 +5,6 @@
 package holder
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -53,6 +52,8 @@ type Config struct {
 type Store struct {
 	// Detour, if set before the first look-up, returns a network that also calls by way of a group's members.
 	Detour func(cluster.GroupID) rpc.Network
+	// Restored, if set before the first repair, reports whether the node has all the files that it needs to be ready.
+	Restored func() bool
 
 	cfg    Config
 	pager  *paged.Pager
@@ -68,6 +69,7 @@ type Store struct {
 	enqueued                     sched.Signal
 	found                        sched.Signal // damage
 	findings                     atomic.Uint64
+	lastCopies                   atomic.Int32 // files with no second copy that are being restored
 	scrubRate                    atomic.Int64 // bytes a second, in this pass
 
 	fetchedBytes prometheus.Counter
@@ -130,10 +132,6 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.Background == nil {
 		cfg.Background = pace.New(cfg.Runtime, nil, nil)
 	}
-	rest := func(worked time.Duration) {
-		_ = cfg.Background.Spend(context.Background(), pace.Repair, pace.Step{Core: worked})
-		_ = cfg.Turns.Yield(context.Background())
-	}
 	s := &Store{
 		cfg:           cfg,
 		pager:         paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),
@@ -142,7 +140,6 @@ func Open(cfg Config) (*Store, error) {
 		finding:       sched.NewSlots(2),
 		mergingRemote: sched.NewSemaphore(2), findingRemote: sched.NewSemaphore(2), remotes: newRemotes(),
 		pulling:   sched.NewSemaphore(mostPulls),
-		repairing: burst.New(cfg.Runtime, rest), recalling: burst.New(cfg.Runtime, rest),
 		sources:   map[cluster.NodeID]int{},
 		steady:    sched.NewSemaphore(steadyWrites),
 		enqueued:  sched.NewSignal(),
@@ -155,6 +152,7 @@ func Open(cfg Config) (*Store, error) {
 		refused:   map[cluster.GroupID]struct{}{},
 		syncing:   map[cluster.FileID]time.Duration{},
 	}
+	s.repairing, s.recalling = burst.New(cfg.Runtime, s.rest), burst.New(cfg.Runtime, s.rest)
 	s.cfg.FS = watchedFS{cfg.FS, &s.writes}
 	if err := s.list(); err != nil {
 		return nil, fmt.Errorf("list slice files in %s: %w", cfg.Dir, err)

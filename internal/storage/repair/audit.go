@@ -33,7 +33,9 @@ const (
 	lookEvery    = 500 * time.Millisecond
 	auditRetry   = time.Second
 	auditTimeout = 2 * time.Second
-	auditWidth   = 4
+	// mostDoublings bounds how often a group's auditTimeout doubles while its inventories time out.
+	mostDoublings = 3
+	auditWidth    = 4
 	// restoreWidth files of one group are asked for at once, so that it can fill all streams if its files come first.
 	restoreWidth = burst.MostStreams + 4
 	// firstSpell is how long a restore goes by one inventory. Each further spell is twice as long. The first inventories
@@ -74,6 +76,7 @@ type Auditor struct {
 	meeting    bool                                                 // groups may have been born since the node's topology was saved
 	unrestored map[cluster.GroupID]uint64                           // the group's log index when it first answered, or zero
 	surplus    map[cluster.GroupID]map[cluster.FileID]time.Duration // since when
+	setbacks   map[cluster.GroupID]setback
 	dead       map[cluster.GroupID]deadFiles
 	offloaded  map[cluster.GroupID]map[cluster.FileID]offloadedCopy
 }
@@ -86,9 +89,11 @@ func New(cfg Config) *Auditor {
 		due:        map[cluster.GroupID]time.Duration{},
 		unrestored: map[cluster.GroupID]uint64{},
 		surplus:    map[cluster.GroupID]map[cluster.FileID]time.Duration{},
+		setbacks:   map[cluster.GroupID]setback{},
 		dead:       map[cluster.GroupID]deadFiles{},
 		offloaded:  map[cluster.GroupID]map[cluster.FileID]offloadedCopy{},
 	}
+	cfg.Store.Restored = a.Restored
 	censusMethod.Handle(cfg.Net, a.census.serve)
 	roomMethod.Handle(cfg.Net, func(context.Context, *rpc.Empty) (*room, error) { return &room{cfg.Store.Room()}, nil })
 	AuditMethod.Handle(cfg.Net, func(_ context.Context, group *Group) (*rpc.Empty, error) {
@@ -286,8 +291,9 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()
 	}
 	a.mu.Lock()
 	since, restoring := a.unrestored[group]
+	limit := auditTimeout << min(a.setbacks[group].timeouts, mostDoublings)
 	a.mu.Unlock()
-	askCtx, cancel := a.cfg.Runtime.WithTimeout(ctx, auditTimeout)
+	askCtx, cancel := a.cfg.Runtime.WithTimeout(ctx, limit)
 	defer cancel()
 	var promises holder.Promises
 	if a.cfg.Control.Topology().Offload != nil {
@@ -296,6 +302,7 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()
 	has, checksums := a.cfg.Store.List(group)
 	request := &InventoryRequest{group, a.cfg.Net.Self(), has.Sound, has.Damaged, restoring, checksums}
 	inventory, err := route.Call(askCtx, a.cfg.Control.Router(), group, InventoryMethod, request)
+	a.noteInventory(group, err, askCtx.Err() != nil)
 	if err != nil {
 		return err
 	}
