@@ -16,7 +16,7 @@ import (
 // a selector has there. If its series are aging, it first asks which values have outlasted their points.
 func (l *Load) askDerived(selector, snapshot string, raw []chart.Line, aging bool) {
 	q, ok := derived.New(newRand(), selector, raw)
-	if !ok || !l.client.Grid.Load() {
+	if !ok || !l.client.Grid.Load() || !q.GoesBy(snapshot) {
 		return
 	}
 	var wrong error

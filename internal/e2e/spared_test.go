@@ -1,13 +1,10 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
 func TestAHeldValueOutlastsItsPoint(t *testing.T) {
@@ -81,9 +78,8 @@ func TestAConditionalFormulaHoldsAfterItsPointHasExpired(t *testing.T) {
 	const request = `{"series": [{"name": "f", "expr": "cap", "where": "running = 1", "devices": "{}"}], "start": "now-1d", "end": "now"}`
 	s.wantText(s.answerTo("/api/v1/states", request), `"v":[5]`)
 	s.shardline("admin", "retention", "--keep", "30d", "--yes")
-	var broken error
-	if answer := s.answerTo("/api/v1/states", request); !strings.Contains(answer, `"v":[5]`) {
-		broken = errors.New(strings.TrimSpace(answer))
-	}
-	knownbug.Expect(t, "expiry_ends_a_conditional_formula", broken, `200 .*"series":\[\]\}`)
+	s.await("the expiry", time.Minute, func() bool {
+		return strings.Contains(s.answerTo("/api/v1/aggregate", `{"series": ["cap"], "functions": ["count"]}`), `"series":[]`)
+	})
+	s.wantText(s.answerTo("/api/v1/states", request), `"v":[5]`)
 }

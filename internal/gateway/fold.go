@@ -70,6 +70,7 @@ func (f *folding) run(ctx context.Context) error {
 	if err := q.admit(ctx); err != nil {
 		return err
 	}
+	f.plan.UncutRises = !q.has(cluster.Version8)
 	listed, err := f.checkStored(ctx)
 	if err != nil || f.plan.FindsCuts() && f.plan.Uncut { // nothing cuts a line yet
 		return err

@@ -66,6 +66,7 @@ func (w *world) addCutTurbine(id int) (line reference.Line, calm []bool) {
 			line.Ends = append(line.Ends, times...)
 		}
 	}
+	slices.Sort(line.Ends)
 	return line, calm
 }
 

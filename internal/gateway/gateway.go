@@ -116,6 +116,7 @@ type query struct {
 
 	generation uint64            // of the snapshot: see cluster.Placement
 	metadata   *cluster.Metadata // of the snapshot; set by openSnapshot
+	version    cluster.Version   // likewise; see has
 
 	client  string
 	packed  bool     // lines may stay encoded

@@ -130,6 +130,9 @@ func (q *query) newScanning(ctx context.Context, items []*scan.Item) (*scanning,
 		err = s.bind(ctx, items, series.OnlyText, series.TextMark, with)
 	}
 	for _, it := range items {
+		if q.has(cluster.Version8) {
+			it.MakePointwise()
+		}
 		it.Limit(with, q.metadata, q.topo.Has(cluster.Version7))
 	}
 	q.spared = q.spared || scan.NeedCarries(items)
@@ -247,11 +250,12 @@ func (s *scanning) locate(ctx context.Context, items []*scan.Item, selectors []s
 func (s *scanning) reach(items []*scan.Item, into int64) int64 {
 	from := into
 	for _, it := range items {
-		for _, in := range it.Inputs {
-			if s.endless || in.Hold == 0 || into-in.Hold > into {
+		for i := range it.Inputs {
+			hold := it.CarryHold(i)
+			if s.endless || hold == 0 || into-hold > into {
 				return math.MinInt64
 			}
-			from = min(from, into-in.Hold)
+			from = min(from, into-hold)
 		}
 	}
 	return from

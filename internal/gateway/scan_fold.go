@@ -41,6 +41,8 @@ func (q *query) planScanFold(ctx context.Context, plan *fold.Plan) (*scanFold, e
 			it.Holds, it.Hold, last = true, plan.Hold, q.spec.End-1
 		} else if plan.CutsLines() {
 			it.Cuts, it.Hold = true, plan.Hold
+		} else if plan.CutsRises() {
+			it.CutRises()
 		}
 	}
 	s, err := q.planScan(ctx, items, last)
@@ -119,7 +121,7 @@ func (f *folding) scanPass(ctx context.Context) (err error) {
 		}
 	}
 	if err = s.carry(ctx, s.spans()); err == nil && s.plan.Previous {
-		s.carried, err = s.lookBack(ctx, f.q.spec.Start)
+		s.carried, err = s.heldInto(ctx, f.q.spec.Start)
 	}
 	if err != nil {
 		return err

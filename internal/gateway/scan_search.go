@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/scan"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/derive"
@@ -68,6 +69,14 @@ func (s *scanning) lookBack(ctx context.Context, t int64) (map[*scan.Line]derive
 		}
 	}
 	return f.found, nil
+}
+
+// heldInto returns the values that the lines' chains begin with. Programs that are Pointwise need none: their carries tell all.
+func (s *scanning) heldInto(ctx context.Context, t int64) (map[*scan.Line]derive.Carry, error) {
+	if s.q.has(cluster.Version8) {
+		return nil, nil
+	}
+	return s.lookBack(ctx, t)
 }
 
 // lookAhead returns the first point that each of some lines has from t on.

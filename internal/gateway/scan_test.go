@@ -199,8 +199,8 @@ func TestAScanBorrowsRunsAndNamesWhatIsLost(t *testing.T) {
 	})
 }
 
-// Each input is renewed just as it would stop holding, but 0 / 0 gives no point. So the value from before the range goes on.
-func TestAValueHoldsOnWhereNewInputsGiveNoResult(t *testing.T) {
+// Each input is renewed just as it would stop holding, but 0 / 0 is not finite. So the value from before the range ends there.
+func TestAValueEndsWhereNewInputsGiveNoResult(t *testing.T) {
 	w := newWorld(1, 1, 1)
 	w.addField("a", 0, []int64{0, 10, 20}, []float64{5, 0, 0}, func(i int) int { return i }, func(int) []cluster.NodeID { return w.someNodes() })
 	w.run(t, func() {
@@ -213,7 +213,7 @@ func TestAValueHoldsOnWhereNewInputsGiveNoResult(t *testing.T) {
 }
 
 // whereHeld returns the points of the field a in a scope's range at which b holds less than k, or whose device has the id 1.
-// The others are NaN if they cut lines.
+// If lines are cut, a NaN stands for any time at which that is not so.
 func (w *world) whereHeld(scope *chart.Scope, k float64, cuts bool) (kept []fold.Series) {
 	held := map[series.Device]reference.Signal{}
 	for _, s := range w.stored {
@@ -224,11 +224,15 @@ func (w *world) whereHeld(scope *chart.Scope, k float64, cuts bool) (kept []fold
 	for _, s := range w.stored {
 		out := fold.Series{Series: s.view.Series}
 		t, v := reference.Clip(s.t, s.v, scope.Start, scope.End)
-		for i := 0; i < len(t) && out.Name == "a"; i++ {
-			if b, holds := held[out.Device].At(t[i], 0); holds && b < k || series.Value(out.Device, "id") == "1" {
-				out.T, out.V = append(out.T, t[i]), append(out.V, v[i])
-			} else if cuts {
-				out.T, out.V = append(out.T, t[i]), append(out.V, math.NaN())
+		changes, _ := reference.Clip(held[out.Device].T, held[out.Device].V, scope.Start, scope.End)
+		times := slices.Compact(slices.Sorted(slices.Values(slices.Concat(t, changes))))
+		for i := 0; i < len(times) && out.Name == "a"; i++ {
+			b, holds := held[out.Device].At(times[i], 0)
+			passes := holds && b < k || series.Value(out.Device, "id") == "1"
+			if at, isPoint := slices.BinarySearch(t, times[i]); passes && isPoint {
+				out.T, out.V = append(out.T, t[at]), append(out.V, v[at])
+			} else if !passes && cuts {
+				out.T, out.V = append(out.T, times[i]), append(out.V, math.NaN())
 			}
 		}
 		kept = append(kept, out)

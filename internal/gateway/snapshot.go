@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -15,28 +16,36 @@ type snapshot struct {
 	cut        cluster.Cut
 	generation uint64 // see cluster.Placement
 	revision   uint64 // of the cluster.Metadata
+	// version is the cluster's, which decides what some requests mean. A token has it only from Version8 on, and else it is zero.
+	version cluster.Version
 }
 
 // A token is URL-safe base64 of: a version byte, the cluster's ID in 8 bytes, some uvarints, and a CRC-32 of all that. The
 // uvarints end with a log index for each home group. A token has the lowest version that can name its snapshot.
 const (
-	plainToken   = 1
-	placedToken  = 2 // the generation comes first
-	revisedToken = 3 // the generation, and then the revision
-	tokenHeader  = 9
+	plainToken     = 1
+	placedToken    = 2 // the generation comes first
+	revisedToken   = 3 // the generation, and then the revision
+	versionedToken = 4 // those, and then the cluster's version
+	tokenHeader    = 9
 )
 
 var tokenEncoding = base64.RawURLEncoding.Strict()
 
 func encodeToken(clusterID uint64, s snapshot) string {
 	b := binary.LittleEndian.AppendUint64(append(make([]byte, 0, 128), plainToken), clusterID)
-	if s.generation != 0 || s.revision != 0 {
+	versioned := s.version >= cluster.Version8
+	if s.generation != 0 || s.revision != 0 || versioned {
 		b[0] = placedToken
 		b = binary.AppendUvarint(b, s.generation)
 	}
-	if s.revision != 0 {
+	if s.revision != 0 || versioned {
 		b[0] = revisedToken
 		b = binary.AppendUvarint(b, s.revision)
+	}
+	if versioned {
+		b[0] = versionedToken
+		b = binary.AppendUvarint(b, uint64(s.version))
 	}
 	for _, index := range s.cut {
 		b = binary.AppendUvarint(b, index)
@@ -48,7 +57,7 @@ func decodeToken(token string, topo *cluster.Topology) (s snapshot, _ error) {
 	damaged := cluster.Errorf(cluster.BadRequest, "snapshot: not a token from an earlier answer, or damaged")
 	b, err := tokenEncoding.DecodeString(token)
 	end := len(b) - crc32.Size
-	if err != nil || end < tokenHeader || b[0] < plainToken || b[0] > revisedToken ||
+	if err != nil || end < tokenHeader || b[0] < plainToken || b[0] > versionedToken ||
 		crc32.ChecksumIEEE(b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
 		return s, damaged
 	}
@@ -74,10 +83,16 @@ func decodeToken(token string, topo *cluster.Topology) (s snapshot, _ error) {
 	if b[0] >= revisedToken {
 		s.revision = numbers[1]
 	}
+	if b[0] >= versionedToken {
+		if numbers[2] < uint64(cluster.Version8) || numbers[2] > math.MaxUint16 {
+			return s, damaged
+		}
+		s.version = cluster.Version(numbers[2])
+	}
 	return s, nil
 }
 
-// openSnapshot sets the query's cut, generation and metadata: to fresh ones, or to those that the scope's token names.
+// openSnapshot sets the query's cut, generation, metadata and version: to fresh ones, or to those that the scope's token names.
 func (q *query) openSnapshot(ctx context.Context) error {
 	find := q.freshSnapshot
 	if q.scope.Snapshot != "" || q.cut != nil {
@@ -94,9 +109,16 @@ func (q *query) openSnapshot(ctx context.Context) error {
 	if !known {
 		return cluster.Errorf(cluster.SnapshotExpired, "snapshot: the cluster no longer knows the holds and the labels of devices that it had then")
 	}
-	q.cut, q.generation, q.metadata = s.cut, s.generation, metadata
+	q.cut, q.generation, q.metadata, q.version = s.cut, s.generation, metadata, s.version
+	if s.version == 0 {
+		q.version = min(q.topo.InUse(), cluster.Version7)
+	}
 	return nil
 }
+
+// has reports whether the cluster had a version at the query's snapshot, which must be open. What a request means goes by
+// that, so that a token gives one answer on either side of an upgrade.
+func (q *query) has(v cluster.Version) bool { return q.version >= v }
 
 func (q *query) freshSnapshot(ctx context.Context) (snapshot, error) {
 	latest, then, err := q.readCut(ctx)
@@ -110,9 +132,9 @@ func (q *query) freshSnapshot(ctx context.Context) (snapshot, error) {
 		return snapshot{}, unavailable("this cluster is a standby that has no whole backup yet", q.wholeScope())
 	case then.StandbyRound() != nil:
 		round := then.StandbyRound()
-		return snapshot{round.Cut, round.Generation, round.Metadata.RevisionNumber()}, nil
+		return snapshot{round.Cut, round.Generation, round.Metadata.RevisionNumber(), then.InUse()}, nil
 	}
-	return snapshot{latest, then.Generation(), then.Metadata.RevisionNumber()}, nil
+	return snapshot{latest, then.Generation(), then.Metadata.RevisionNumber(), then.InUse()}, nil
 }
 
 // namedSnapshot returns that of the token, or the one that the query has opened before, once this node knows of it.
@@ -133,10 +155,10 @@ func (q *query) namedSnapshot(ctx context.Context) (s snapshot, err error) {
 
 // isTaken reports whether the snapshot is no later than a cut and a topology.
 func (s snapshot) isTaken(cut cluster.Cut, t *cluster.Topology) bool {
-	return covers(cut, s.cut) && s.generation <= t.Generation() && s.revision <= t.Version
+	return covers(cut, s.cut) && s.generation <= t.Generation() && s.revision <= t.Version && t.Has(s.version)
 }
 
-// readCut returns the latest cut, and a topology that has its generation and metadata, and says how far a full restore had come by then.
+// readCut returns the latest cut, and a topology that has its generation, metadata and version, and says how far a full restore had come by then.
 func (q *query) readCut(ctx context.Context) (cluster.Cut, *cluster.Topology, error) {
 	for control := q.gw.cfg.Control; ; {
 		before := control.Topology()
@@ -144,14 +166,14 @@ func (q *query) readCut(ctx context.Context) (cluster.Cut, *cluster.Topology, er
 		if err != nil {
 			return nil, nil, unavailable("no snapshot could be read from the control group: "+err.Error(), q.wholeScope())
 		}
-		if control.Topology().ReadsAs(before) {
+		if after := control.Topology(); after.ReadsAs(before) && after.InUse() == before.InUse() {
 			return cut, before, nil
 		}
 	}
 }
 
 func (q *query) snapshot() snapshot {
-	return snapshot{q.cut, q.generation, q.metadata.RevisionNumber()}
+	return snapshot{q.cut, q.generation, q.metadata.RevisionNumber(), q.version}
 }
 
 func (q *query) token() string { return encodeToken(q.topo.ClusterID, q.snapshot()) }

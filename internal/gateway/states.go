@@ -84,7 +84,7 @@ func (q *query) planStates(ctx context.Context, hold int64) (*scanning, admissio
 	q.resolved = s.groups
 	states := int64(1)
 	for _, span := range s.spans() {
-		states += 1 + span.Most()
+		states += span.MostStates()
 	}
 	cost := admission.Cost{Cores: requestTime + wire.WorkTime(s.work), Bytes: s.bytes + min(states*wire.StateBytes, mostStateBytes)}
 	what := fmt.Sprintf("the states of %d series", len(s.lines))
@@ -104,7 +104,7 @@ func (s *scanning) findStates(ctx context.Context, req *chart.StatesRequest, all
 	if err := s.carry(ctx, spans); err != nil {
 		return nil, err
 	}
-	carried, err := s.lookBack(ctx, req.Start)
+	carried, err := s.heldInto(ctx, req.Start)
 	if err != nil {
 		return nil, err
 	}

@@ -20,7 +20,7 @@ import (
 
 // Nearly every device is fine nearly always, and a query costs far more than its few new points. So a round first screens each
 // device by the points in the leader's own memory, and asks no query about one on which the condition is surely false. The screen
-// ignores holds and outage marks, which can only end a condition. It changes a round's cost, and never its result.
+// ignores holds and outage marks: a value that ends can make a false condition unknown, but never true. It changes a round's cost, and never its result.
 
 const (
 	leastSlack = int64(time.Second / 2)
@@ -35,13 +35,15 @@ type screen struct {
 
 	inputs []string           // the names of the formula's series
 	tests  []*derive.TextTest // nil for numbers
+	needed uint64             // a bit for each without which the condition cannot be true
 
-	points    state.Unsealed
-	at        []int
-	row       []float64
-	columns   [][]float64
-	results   []float64
-	evaluator formula.Evaluator
+	points, probe state.Unsealed
+	lacking       uint64 // a bit for each input that the device at hand does not have
+	at            []int
+	row           []float64
+	columns       [][]float64
+	results       []float64
+	evaluator     formula.Evaluator
 }
 
 // screenBasis is what that rests on, besides the marks.
@@ -75,6 +77,9 @@ func (r *round) screenFor() *screen {
 		} else if in.Text.Op != "" {
 			name, test = name+series.TextMark, &derive.TextTest{Pattern: selector.NewSearch(in.Text.Operand)}
 		}
+		if _, isUntrue := r.derived.Expr.Needs(i); isUntrue {
+			s.needed |= 1 << i
+		}
 		s.inputs, s.tests = append(s.inputs, name), append(s.tests, test)
 	}
 	s.at, s.row, s.columns = make([]int, len(s.inputs)), make([]float64, len(s.inputs)), make([][]float64, len(s.inputs))
@@ -104,7 +109,18 @@ func (a *alerting) isQuiet(device series.Device, from int64, changed bool) bool 
 		d.carried, d.carriedTo = nil, due-1<<bits.Len64(uint64(d.slack)) // so that few queries serve all devices
 		return false
 	}
+	s.findLacking(a.group.State, device, a.horizon)
 	return s.isFalse(a.derived.Expr, d, from, max(due-d.slack, d.carriedTo)) && from > d.quietFrom
+}
+
+// findLacking follows the reading of a device's points.
+func (s *screen) findLacking(group *state.State, device series.Device, now int64) {
+	s.lacking = 0
+	for i := 0; i < len(s.inputs) && s.points.Lacking && s.lacking&s.needed == 0; i++ {
+		if group.ReadUnsealed(&s.probe, device, s.inputs[i:i+1], now, now) && s.probe.Lacking {
+			s.lacking |= 1 << i
+		}
+	}
 }
 
 // isFalse goes through the points that have been read, and carries the values on to a time.
@@ -131,11 +147,12 @@ func (s *screen) isFalse(expr formula.Formula, d *screened, from, to int64) bool
 		}
 		t = next
 	}
-	if s.points.Lacking || !isKnown {
-		return s.points.Lacking
+	if cannotHold := s.lacking&s.needed != 0; cannotHold || !isKnown {
+		return cannotHold
 	}
 	s.results = s.evaluator.Append(s.results[:0], expr, s.columns, len(s.columns[0]))
-	return !slices.ContainsFunc(s.results, func(v float64) bool { return v != 0 })
+	// Below cluster.Version8, a result that is null lets the earlier one hold on. But no condition holds there without all its fields.
+	return !slices.ContainsFunc(s.results, func(v float64) bool { return v != 0 && (s.lacking == 0 || !math.IsNaN(v)) })
 }
 
 // addRow adds the values at hand to the columns, once for each way in which their tests may go. It fails if too little is known.
@@ -144,6 +161,8 @@ func (s *screen) addRow() bool {
 	for i, v := range s.row {
 		test := s.tests[i]
 		switch {
+		case s.lacking>>i&1 == 1:
+			v = math.NaN()
 		case math.IsNaN(v): // retention may have spared a value
 			return false
 		case test == nil:

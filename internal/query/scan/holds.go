@@ -20,7 +20,7 @@ func (it *Item) Limit(with map[string]series.Series, fields *cluster.Metadata, e
 		if name := cmp.Or(o.field, with[o.with].Name); name != "" {
 			it.Inputs[i].Hold = it.holdOf(name, it.Inputs[i].Hold)
 		}
-		o.ends = enders && it.endsMatter(i)
+		o.ends = enders && !o.endless && it.endsMatter(i)
 	}
 	if it.derived != nil {
 		it.Hold = limit(it.Hold)

@@ -43,6 +43,7 @@ type origin struct {
 	text     *derive.TextTest // of an input of text
 	sameTime bool             // only its point at a row's very time counts, and not the value that holds
 	ends     bool             // the points of its series' enders end its values
+	endless  bool             // they never do
 }
 
 // OfDerived returns the item of a derived series.
@@ -140,8 +141,8 @@ func (it *Item) Devices() (text string, implied bool) {
 	if sel, _ := selector.Parse(it.derived.Devices); sel.HasName() {
 		return it.derived.Devices, false
 	}
-	fields := it.ownFields()
-	return fieldsOf(it.derived.Devices, fields[:min(1, len(fields))]), len(fields) > 0
+	fields := it.tellingFields()
+	return fieldsOf(it.derived.Devices, fields), len(fields) > 0
 }
 
 // Namesakes returns a selector of the stored series that a derived item's could be taken for.

@@ -50,23 +50,23 @@ func (l *Lasts) Carried(all Sources, line *Line, t int64, every bool) []derive.C
 			if carried[i] = (derive.Carry{Point: chart.Point{T: math.MinInt64}, Has: true}); it.origins[i].test.Matches(line.Series) {
 				carried[i].V = 1
 			}
+		case it.Inputs[i].AtPoints:
 		case every:
 			whole = l.before(&carried[i], all[name], t, 0) && whole
 		case it.NeedsCarry(i):
-			whole = l.before(&carried[i], all[name], t, it.Inputs[i].Hold) && whole
+			whole = l.before(&carried[i], all[name], t, it.CarryHold(i)) && whole
 		}
-		if test := line.Item.origins[i].text; test != nil && carried[i].Has {
-			var err error
-			if carried[i].V, err = test.Of(carried[i].V, l.Pause); err != nil {
-				return nil
-			}
-		}
+	}
+	if whole = whole && l.atLastPoint(carried, all, line); !l.test(carried, line.Item) {
+		return nil
 	}
 	for _, e := range all.enders(line) {
 		if own := carried[e.input]; own.Has { // only a point from there on matters
 			var last derive.Carry
 			whole = l.between(&last, all[e.name], own.T, t) && whole
-			carried[e.input] = own.EndedBy(last, e.atSameTime)
+			if carried[e.input] = own.EndedBy(last, e.atSameTime); line.Item.Follows() {
+				carried[e.input].T = own.T // from which the result's hold counts
+			}
 		}
 	}
 	if !whole {
@@ -75,8 +75,38 @@ func (l *Lasts) Carried(all Sources, line *Line, t int64, every bool) []derive.C
 	return carried
 }
 
+// atLastPoint finds the carries of the inputs that are AtPoints, given that of the stored line itself. It reports whether it knows them.
+func (l *Lasts) atLastPoint(carried []derive.Carry, all Sources, line *Line) (whole bool) {
+	whole = true
+	for i, name := range line.Inputs {
+		if !line.Item.Inputs[i].AtPoints {
+			continue
+		}
+		if own := carried[int(line.Item.Expr[0].Number)]; own.Has {
+			if whole = l.between(&carried[i], all[name], own.T, own.T+1) && whole; carried[i].T != own.T {
+				carried[i] = derive.Carry{}
+			}
+		}
+	}
+	return whole
+}
+
+// test replaces the carries of text with the results of their tests. It reports false if Pause has failed.
+func (l *Lasts) test(carried []derive.Carry, it *Item) bool {
+	for i, test := range it.Tests {
+		if carried[i].Has {
+			var err error
+			if carried[i].V, err = test.Of(carried[i].V, l.Pause); err != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // before reports whether it knows the last point before t. It may leave out one that has stopped holding by t-1. One that stops
-// at t still counts: a new point there may give no result, and so let the earlier result hold on.
+// at t still counts: a new point there may give no result, and so let the earlier result hold on. A program that Follows
+// needs it to tell that a line stops there.
 func (l *Lasts) before(last *derive.Carry, of Stored, t, hold int64) bool {
 	sources := of.Sources
 	n := sort.Search(len(sources), func(i int) bool { return sources[i].First >= t })

@@ -61,17 +61,19 @@ func (s *Span) countSources() (n int) {
 	return n
 }
 
-// Feeds reports whether every input that the line cannot do without has a source or a spared value.
-func (all Sources) Feeds(l *Line) bool {
+// Feeds reports whether every input that the line cannot do without has a source or a spared value, and some input of Expr has.
+func (all Sources) Feeds(l *Line) (fed bool) {
 	for i, name := range l.Inputs {
-		if _, known := all[name]; !known && !l.Item.Inputs[i].Optional {
+		_, known := all[name]
+		if !known && !l.Item.Inputs[i].Optional {
 			return false
 		}
+		fed = fed || known && l.Item.Expr.Names(i)
 	}
-	return true
+	return fed
 }
 
-// Cut divides [first, last] of a line into spans. Unless its values hold, it leaves out those that can have no point.
+// Cut divides [first, last] of a line into spans. Unless the times between points matter, it leaves out those that can have no point.
 func (all Sources) Cut(l *Line, first, last int64) (spans []*Span) {
 	starts := all.seams(l, first, last)
 	for k, start := range starts {
@@ -88,7 +90,7 @@ func (all Sources) Cut(l *Line, first, last int64) (spans []*Span) {
 	}
 	return slices.DeleteFunc(spans, func(s *Span) bool {
 		_, given := s.Size()
-		return given == 0 && !l.Item.Holds && (!l.Item.Cuts || len(s.enders) == 0)
+		return given == 0 && !l.Item.Holds && !l.Item.Follows() && (!l.Item.Cuts || len(s.enders) == 0)
 	})
 }
 
@@ -194,6 +196,24 @@ func (s *Span) Most() (points int64) {
 		for k := 0; k < len(sources) && s.Line.Item.Expr.Names(i); k++ {
 			points += sources[k].Count
 		}
+	}
+	return points
+}
+
+// MostStates bounds the held values that begin in the span.
+func (s *Span) MostStates() int64 {
+	it, points := s.Line.Item, int64(0)
+	if !it.Pointwise || len(it.Inputs) == 1 {
+		return 1 + s.Most()
+	}
+	for _, sources := range s.sources {
+		points++ // its carry, or its spared value
+		for _, source := range sources {
+			points += source.Count
+		}
+	}
+	if slices.ContainsFunc(it.Inputs, func(in derive.Input) bool { return in.Optional }) { // one may begin where a hold ends
+		return 2 * (points + int64(len(it.Inputs)))
 	}
 	return points
 }

@@ -56,6 +56,7 @@ type FoldSpec struct {
 	ByLabels        bool // always set; a gateway of release 0.6.1 tells devices apart by their points
 	CutsLines       bool
 	Holds           []FoldHold // only a home replica needs them
+	CutsRises       bool       // it needs cluster.Version8
 }
 
 // FoldHold is one of a fold.Spec's Holds.
@@ -191,7 +192,7 @@ func FoldSpecOf(s *fold.Spec) FoldSpec {
 	out := FoldSpec{Every: s.Every, Offset: s.Offset, Edges: s.Edges, By: s.By, Fields: s.Fields, Apart: s.Apart, Where: termsOf(s.Where)}
 	out.Previous, out.BinsOf, out.BinWidth, out.Untimed = s.Previous, s.Bins.Of, s.Bins.Width, s.Untimed
 	out.ExactIncrease, out.DecimalEdges = true, true
-	out.ByLabels, out.CutsLines = true, !s.Uncut
+	out.ByLabels, out.CutsLines, out.CutsRises = true, !s.Uncut, !s.UncutRises
 	for _, name := range slices.Sorted(maps.Keys(s.Holds)) {
 		out.Holds = append(out.Holds, FoldHold{name, s.Holds[name]})
 	}
@@ -211,7 +212,7 @@ func FoldSpecOf(s *fold.Spec) FoldSpec {
 func (s *FoldSpec) Plan() (*fold.Plan, error) {
 	out := &fold.Spec{Windows: chart.Windows{Every: s.Every, Offset: s.Offset, Edges: s.Edges}, By: s.By, Fields: s.Fields, Apart: s.Apart, Untimed: s.Untimed}
 	out.Where, out.Previous, out.Bins = formulaOf(s.Where), s.Previous, chart.Bins{Of: s.BinsOf, Width: s.BinWidth}
-	out.Uncut, out.Holds = !s.CutsLines, map[string]int64{}
+	out.Uncut, out.UncutRises, out.Holds = !s.CutsLines, !s.CutsRises, map[string]int64{}
 	for _, h := range s.Holds {
 		out.Holds[h.Name] = h.Hold
 	}

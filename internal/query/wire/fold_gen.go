@@ -839,8 +839,8 @@ func (z *FoldSize) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendInt64(o, z.Every)
 	o = msgp.AppendInt64(o, z.Offset)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Edges)))
@@ -892,6 +892,7 @@ func (z *FoldSpec) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Holds[za0007].Name)
 		o = msgp.AppendInt64(o, z.Holds[za0007].Hold)
 	}
+	o = msgp.AppendBool(o, z.CutsRises)
 	return
 }
 
@@ -1243,6 +1244,14 @@ func (z *FoldSpec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CutsRises, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CutsRises")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1281,6 +1290,7 @@ func (z *FoldSpec) Msgsize() (s int) {
 	for za0007 := range z.Holds {
 		s += 1 + msgp.StringPrefixSize + len(z.Holds[za0007].Name) + msgp.Int64Size
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -52,11 +52,12 @@ type ScanRequest struct {
 
 // ScanProgram is a derive.Program.
 type ScanProgram struct {
-	Inputs              []scanInput
-	Expr, Where, Beside []foldTerm
-	Holds               bool
-	Hold                int64
-	Tests               []ScanTest
+	Inputs               []scanInput
+	Expr, Where, Beside  []foldTerm
+	Holds                bool
+	Hold                 int64
+	Tests                []ScanTest
+	Pointwise, CutsRises bool // they need cluster.Version8
 }
 
 // ScanTest makes an input of text 1 where it has one of some codes, or a short string that matches a pattern, and otherwise 0.
@@ -69,6 +70,7 @@ type ScanTest struct {
 type scanInput struct {
 	Hold     int64
 	Optional bool
+	AtPoints bool // it needs cluster.Version8
 }
 
 // ScanSource is a Segment of a stored series.

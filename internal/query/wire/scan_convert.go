@@ -30,6 +30,7 @@ func ScanBill(p *SeriesPlan) Bill {
 // ScanProgramOf is the form in which a derive.Program travels.
 func ScanProgramOf(p *derive.Program) ScanProgram {
 	out := ScanProgram{Expr: termsOf(p.Expr), Where: termsOf(p.Where), Beside: termsOf(p.Beside), Holds: p.Holds, Hold: p.Hold}
+	out.Pointwise, out.CutsRises = p.Pointwise, p.CutsRises
 	for _, in := range p.Inputs {
 		out.Inputs = append(out.Inputs, scanInput(in))
 	}
@@ -39,6 +40,7 @@ func ScanProgramOf(p *derive.Program) ScanProgram {
 // Derive undoes ScanProgramOf.
 func (p *ScanProgram) Derive() *derive.Program {
 	out := &derive.Program{Expr: formulaOf(p.Expr), Where: formulaOf(p.Where), Beside: formulaOf(p.Beside), Holds: p.Holds, Hold: p.Hold}
+	out.Pointwise, out.CutsRises = p.Pointwise, p.CutsRises
 	for _, in := range p.Inputs {
 		out.Inputs = append(out.Inputs, derive.Input(in))
 	}

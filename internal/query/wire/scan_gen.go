@@ -359,14 +359,15 @@ func (z ScanOp) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanProgram) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Inputs)))
 	for za0001 := range z.Inputs {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendInt64(o, z.Inputs[za0001].Hold)
 		o = msgp.AppendBool(o, z.Inputs[za0001].Optional)
+		o = msgp.AppendBool(o, z.Inputs[za0001].AtPoints)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Expr)))
 	for za0002 := range z.Expr {
@@ -402,6 +403,8 @@ func (z *ScanProgram) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Pointwise)
+	o = msgp.AppendBool(o, z.CutsRises)
 	return
 }
 
@@ -444,6 +447,14 @@ func (z *ScanProgram) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				z.Inputs[za0001].Optional, bts, err = msgp.ReadBoolBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Inputs", za0001, "Optional")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Inputs[za0001].AtPoints, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Inputs", za0001, "AtPoints")
 					return
 				}
 				if zb0003--; zb0003 == 0 {
@@ -561,6 +572,22 @@ func (z *ScanProgram) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Pointwise, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pointwise")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CutsRises, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CutsRises")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -575,7 +602,7 @@ func (z *ScanProgram) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanProgram) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Inputs) * (15 + msgp.Int64Size + msgp.BoolSize)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Inputs) * (24 + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Expr {
 		s += z.Expr[za0002].Msgsize()
 	}
@@ -591,6 +618,7 @@ func (z *ScanProgram) Msgsize() (s int) {
 	for za0005 := range z.Tests {
 		s += z.Tests[za0005].Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1594,10 +1622,11 @@ func (z *Scanned) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z scanInput) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Hold)
 	o = msgp.AppendBool(o, z.Optional)
+	o = msgp.AppendBool(o, z.AtPoints)
 	return
 }
 
@@ -1626,6 +1655,14 @@ func (z *scanInput) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AtPoints, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AtPoints")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1640,6 +1677,6 @@ func (z *scanInput) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z scanInput) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

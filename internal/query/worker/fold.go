@@ -173,6 +173,9 @@ func (t *foldTask) foldPatch(b *wire.Batch, files []batchFile, p *wire.Patch) er
 	err := t.load(&t.Part, b, files, &parts[0])
 	t.folder.Begin(b.Lone)
 	t.folder.LimitLines(b.Hold)
+	if b.Own >= 0 && b.Own < len(t.plan.Operands) {
+		t.folder.Counter(t.plan.Operands[b.Own].Field)
+	}
 	if err == nil && !t.beginTally() && t.plan.Stored() {
 		t.EachWindow(&t.spec, t.folder.Window)
 	} else if err == nil {

@@ -239,6 +239,8 @@ func (t *scanTask) foldStream(s *derive.Stream, plan *fold.Plan, held, points bo
 			if err := t.binner.Add(&t.folder, s.T, s.V, s.Beside); err != nil {
 				return err
 			}
+		} else if t.call.programs[t.Program].CutsRises {
+			t.folder.Readings(s.T, s.V, s.Beside)
 		} else if points && plan.TakesPoints() {
 			t.folder.Points(s.T, s.V, 0, nil)
 		}

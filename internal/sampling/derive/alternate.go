@@ -55,7 +55,7 @@ func (s *Stream) twoClocks() (early, late []int64) {
 
 // alternate makes the next block, if twoClocks has one.
 func (s *Stream) alternate() bool {
-	if s.program.Holds || len(s.program.Beside) > 0 {
+	if s.program.Holds || s.program.Follows() || len(s.program.Beside) > 0 {
 		return false
 	}
 	early, late := s.twoClocks()

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/formula"
 )
@@ -28,6 +29,24 @@ type cursor struct {
 	marked bool    // it may have end marks
 	spared *Spared // may be nil
 	column []float64
+
+	expiring expiring // its source, if the program Follows and it has a hold
+	latched  float64  // if it is AtPoints
+	points   []int64
+}
+
+// pointsAmong returns the times of so many of its next points and end marks, without the marks. ones is at least as long.
+func (c *cursor) pointsAmong(n int, ones []float64) []int64 {
+	if !c.marked || vector.Leading(c.v[:n], ones, true) == n {
+		return c.t[:n]
+	}
+	c.points = c.points[:0]
+	for i, v := range c.v[:n] {
+		if isPoint(v) {
+			c.points = append(c.points, c.t[i])
+		}
+	}
+	return c.points
 }
 
 // load reports whether there is a point left.

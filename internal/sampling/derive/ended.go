@@ -9,6 +9,12 @@ import (
 // An end mark is a point whose value is NaN, which no stored point has. The input holds no value from there until its next
 // point, so the mark gives the result no point.
 
+// A void is an end mark in the place of one of the input's own points. Other inputs may still give the result a point there.
+const voidBits = 0x7ff8_0000_0000_0d1e
+
+// isPoint reports whether a value that a Source gave is that of a point.
+func isPoint(v float64) bool { return !math.IsNaN(v) || math.Float64bits(v) == voidBits }
+
 // Ended is the Source of an input whose values the points of another series end. It has an end mark for each of those.
 type Ended struct {
 	Source Source
@@ -43,7 +49,9 @@ func (e *Ended) Next() ([]int64, []float64) {
 			e.t, e.v = append(e.t, own.t[0]), append(e.v, own.v[0])
 			own.pass(1)
 		case e.AtSameTime:
+			e.t, e.v = append(e.t, own.t[0]), append(e.v, math.Float64frombits(voidBits))
 			own.pass(1)
+			ends.pass(1)
 		default:
 			e.t, e.v = append(e.t, own.t[0]), append(e.v, own.v[0])
 			own.pass(1)

@@ -1,11 +1,11 @@
 // Package derive works out a series from the values that others hold, as a stream of short blocks. It has no I/O.
 //
 // A Stream covers one span of time. All that it needs of earlier spans is the last point of each input, so spans can be
-// worked out anywhere and in any order. How long the result's own value holds may depend on much earlier points. A Stream
-// therefore leaves a Trace, from which a Chain makes up what lies between the spans.
+// worked out anywhere and in any order.
 package derive
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -23,14 +23,23 @@ type Program struct {
 	// Holds asks for the spans of time in which the result holds a value, which is for at most Hold unless that is zero.
 	Holds bool
 	Hold  int64
-	// Cuts keeps the times at which Where fails or an input holds no value, with NaN. No line crosses those.
+	// Cuts adds a NaN at each time at which the result stops holding, but for its own Hold. No line crosses those.
 	Cuts bool
+	// CutsRises adds one wherever Where stops being true. Beside then has what Expr reads there, if it would have had a point.
+	// It is only for a program that is Pointwise.
+	CutsRises bool
+	// Pointwise has the result hold at just those times at which the values that hold then make Expr finite and Where true,
+	// and some input of Expr has one. Hold counts from their newest point. It needs cluster.Version8: see chain.go.
+	Pointwise bool
 }
 
 // Input is how one series counts in a Program.
 type Input struct {
 	Hold     int64 // zero is no limit, and one means only at the times of its points
 	Optional bool  // where it holds no value it is null, and the formulas decide
+	// AtPoints takes it only at the times of Expr's points, and keeps that until the next. Its carry is what the last of them took.
+	// It is only for a program that Follows.
+	AtPoints bool
 }
 
 // Carry is the last point of an input before some time.
@@ -45,9 +54,22 @@ func (p *Program) Valid() bool {
 	return p.Expr.Valid(n) && (len(p.Where) == 0 || p.Where.Valid(n)) && (len(p.Beside) == 0 || p.Beside.Valid(n) && !p.Holds)
 }
 
+// Follows reports whether the result is worked out between its points too, from the values that hold there.
+func (p *Program) Follows() bool { return p.Pointwise && (p.Holds || p.Cuts || p.CutsRises) }
+
+// CarryHold returns for how long an input's point may matter, or zero for no limit. It may renew the result's Hold for
+// longer than its own value holds.
+func (p *Program) CarryHold(input int) int64 {
+	in := p.Inputs[input]
+	if in.Hold > 0 && in.Optional && p.Holds && p.Expr.Names(input) {
+		return max(in.Hold, p.Hold)
+	}
+	return in.Hold
+}
+
 // NeedsCarry reports whether an input's earlier points matter to a span.
 func (p *Program) NeedsCarry(input int) bool {
-	if p.Holds {
+	if p.Holds || p.Follows() {
 		return true
 	}
 	for other := range p.Inputs {
@@ -59,13 +81,20 @@ func (p *Program) NeedsCarry(input int) bool {
 }
 
 // LineHold returns how far apart two points of the result may lie for a line to join them, or zero for any distance.
-// That is the shortest among its own hold and those of the inputs that give it points.
+// The result holds no longer than any input of Expr that it cannot do without, nor than all of them.
 func (p *Program) LineHold() int64 {
-	shortest := p.Hold
+	shortest, longest := cmp.Or(p.Hold, math.MaxInt64), int64(0)
 	for i, in := range p.Inputs {
-		if p.Expr.Names(i) && in.Hold > 0 && (shortest == 0 || in.Hold < shortest) {
-			shortest = in.Hold
+		if !p.Expr.Names(i) {
+			continue
 		}
+		hold := cmp.Or(in.Hold, math.MaxInt64)
+		if longest = max(longest, hold); !in.Optional {
+			shortest = min(shortest, hold)
+		}
+	}
+	if shortest = min(shortest, longest); shortest == math.MaxInt64 {
+		return 0
 	}
 	return shortest
 }
@@ -73,7 +102,7 @@ func (p *Program) LineHold() int64 {
 // Nanos returns about how long a pass over so many points of all inputs takes.
 func (p *Program) Nanos(points int64) int64 {
 	each := 2 + (p.Expr.Nanos()+p.Where.Nanos()+p.Beside.Nanos())/int64(min(2, len(p.Inputs)))
-	if p.Holds {
+	if p.Holds || p.Follows() {
 		each += 2
 	}
 	return points * each

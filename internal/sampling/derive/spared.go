@@ -1,7 +1,6 @@
 package derive
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -68,6 +67,6 @@ func (s *Stream) hiddenRows(rows []int64) (places []int) {
 func (s *Stream) hasPointAt(t int64) bool {
 	return slices.ContainsFunc(s.cursors, func(c cursor) bool {
 		at, found := slices.BinarySearch(c.t, t)
-		return c.drives && found && !math.IsNaN(c.v[at]) && !c.spared.isAt(t)
+		return c.drives && found && isPoint(c.v[at]) && !c.spared.isAt(t)
 	})
 }

@@ -21,6 +21,8 @@ type Stream struct {
 	first, last int64
 	begun, done bool
 	cursors     []cursor
+	follows     bool // the program does
+	follower    follower
 	holder      holder
 
 	evaluator                   formula.Evaluator
@@ -34,14 +36,26 @@ type Stream struct {
 // Reset starts on the span [first, last] of a Valid program. Each input has its last earlier point, and a source that may be nil.
 func (s *Stream) Reset(p *Program, first, last int64, carried []Carry, sources []Source) {
 	s.program, s.first, s.last, s.begun, s.done = p, first, last, false, false
+	s.follows = p.Follows()
 	s.cursors = slices.Grow(s.cursors[:0], len(p.Inputs))[:len(p.Inputs)]
 	for i, in := range p.Inputs {
 		c := &s.cursors[i]
-		*c = cursor{Input: in, source: sources[i], passed: carried[i], drives: p.Expr.Names(i), column: c.column}
+		*c = cursor{Input: in, source: sources[i], passed: carried[i], drives: p.Expr.Names(i), column: c.column, points: c.points, expiring: c.expiring}
 		_, ended := sources[i].(*Ended)
 		c.marked = ended || carried[i].isEndMark()
+		switch {
+		case in.AtPoints:
+			if c.passed, c.latched = (Carry{}), math.NaN(); carried[i].Has {
+				c.latched = carried[i].V
+			}
+		case s.follows && in.Hold > 0:
+			c.passed = c.expiring.reset(c.source, in.Hold, c.passed, first, last)
+			c.source, c.Hold, c.marked = &c.expiring, 0, true
+		}
 	}
-	s.holder = holder{hold: p.Hold, until: math.MaxInt64}
+	if s.holder = (holder{hold: p.Hold, until: math.MaxInt64}); s.follows {
+		s.followCarries(carried)
+	}
 }
 
 // Next works out the next block, and reports whether there was one.
@@ -54,16 +68,26 @@ func (s *Stream) Next() bool {
 	if s.alternate() {
 		return true
 	}
-	driving, rows := s.nextTimes()
+	p := s.program
+	points, rows := s.nextTimes()
 	if s.begun = true; len(rows) == 0 {
-		s.done = true
-		s.holder.end(&s.Held, s.last)
+		if s.done = true; !s.follows {
+			s.holder.end(&s.Held, s.last)
+		} else if p.Holds {
+			s.endHeld()
+		}
 		return len(s.Held.V) > 0
 	}
 	hidden := s.hiddenRows(rows)
-	values, truth := s.evaluate(rows)
-	if s.program.Holds {
-		leaveOutOthers(values, rows, driving)
+	values, truth := s.evaluate(rows, points)
+	switch {
+	case s.follows && !p.Holds:
+		s.followCuts(rows, points, hidden, values, truth)
+		return true
+	case s.follows:
+		s.followHeld(rows, points, values, truth)
+	}
+	if leaveOutOthers(values, rows, points); p.Holds && !s.follows {
 		s.holder.follow(&s.Held, rows, values, truth, s.until)
 	}
 	for _, row := range hidden {
@@ -74,7 +98,7 @@ func (s *Stream) Next() bool {
 }
 
 // Rest returns where a Stream would have to begin, and with which carries, to give the blocks that this one has not. It reports
-// false if there are none. It is not for a Program that Holds.
+// false if there are none. It is not for a Program that Holds or Follows.
 func (s *Stream) Rest() (first int64, carried []Carry, more bool) {
 	first = math.MinInt64
 	for i := range s.cursors {
@@ -91,46 +115,61 @@ func (s *Stream) Rest() (first int64, carried []Carry, more bool) {
 func (s *Stream) Trace() Trace { return s.holder.Trace }
 
 // nextTimes returns the block's times that may get a point, and all at which the formulas must be worked out.
-func (s *Stream) nextTimes() (driving, rows []int64) {
+func (s *Stream) nextTimes() (points, rows []int64) {
 	limit := s.last
 	for i := range s.cursors {
-		if c := &s.cursors[i]; (c.drives || s.program.Holds) && c.load() {
+		if c := &s.cursors[i]; s.hasRows(c) && c.load() {
 			limit = min(limit, c.t[len(c.t)-1])
 		}
 	}
+	var inPoints uint64 // the cursors whose times are all there
 	for i := range s.cursors {
 		if c := &s.cursors[i]; c.drives {
-			driving = unite(s.unions[:2], driving, c.t[:upTo(c.t, limit)])
+			n := upTo(c.t, limit)
+			own := c.pointsAmong(n, s.allTrue(n))
+			if points = unite(s.unions[:2], points, own); len(own) == n {
+				inPoints |= 1 << i
+			}
 		}
 	}
-	if rows = driving; !s.program.Holds {
-		return driving, rows
-	}
+	rows = points
 	for i := range s.cursors {
-		if c := &s.cursors[i]; !c.drives {
+		if c := &s.cursors[i]; s.hasRows(c) && inPoints>>i&1 == 0 {
 			rows = unite(s.unions[2:], rows, c.t[:upTo(c.t, limit)])
 		}
 	}
-	if !s.begun { // a value may stop holding just here
+	if !s.begun && s.program.Holds && !s.follows { // a value may stop holding just here
 		rows = unite(s.unions[2:], rows, []int64{s.first})
 	}
-	return driving, rows
+	return points, rows
 }
 
-// evaluate returns Expr for each row, and a column that is zero or null where Where is not true or an input is missing.
-func (s *Stream) evaluate(rows []int64) (values, truth []float64) {
+// hasRows reports whether the formulas must be worked out at all the times of an input.
+func (s *Stream) hasRows(c *cursor) bool {
+	return c.drives || (s.program.Holds || s.follows) && !c.AtPoints
+}
+
+// evaluate returns Expr for each row, and a column that is zero or null where Where is not true. Where an input that the
+// result needs is missing, the one is null or the other is not true.
+func (s *Stream) evaluate(rows, points []int64) (values, truth []float64) {
 	p, n := s.program, len(rows)
 	s.until, s.columns = s.until[:0], s.columns[:0]
-	if p.Holds && slices.ContainsFunc(p.Inputs, func(in Input) bool { return in.Hold > 0 }) {
+	if p.Holds && !s.follows && slices.ContainsFunc(p.Inputs, func(in Input) bool { return in.Hold > 0 }) {
 		s.until = slices.Grow(s.until, n)[:n]
 		formula.Fill(s.until, math.MaxInt64)
 	}
 	var lacking uint64
+	needsOne := false // of the inputs of Expr
 	for i := range s.cursors {
-		column, whole := s.cursors[i].valuesAt(rows, s.until)
-		if s.columns = append(s.columns, column); (!whole || s.cursors[i].marked) && !p.Inputs[i].Optional {
+		c := &s.cursors[i]
+		column, whole := c.valuesAt(rows, s.until)
+		if c.AtPoints {
+			c.latch(column, rows, points)
+		}
+		if s.columns = append(s.columns, column); (!whole || c.marked) && !c.Optional && !s.follows { // there the formulas see to it
 			lacking |= 1 << i
 		}
+		needsOne = needsOne || c.drives && !c.Optional
 	}
 	if truth = s.allTrue(n); len(p.Where) > 0 {
 		s.truth = s.evaluator.Append(s.truth[:0], p.Where, s.columns, n)
@@ -142,8 +181,23 @@ func (s *Stream) evaluate(rows []int64) (values, truth []float64) {
 	for ; lacking != 0; lacking &= lacking - 1 {
 		clearWhereNull(truth, s.columns[bits.TrailingZeros64(lacking)])
 	}
-	s.values = s.evaluator.Append(s.values[:0], p.Expr, s.columns, n)
+	if s.values = s.evaluator.Append(s.values[:0], p.Expr, s.columns, n); !needsOne {
+		s.leaveOutUnfounded(s.values)
+	}
 	return s.values, truth
+}
+
+// leaveOutUnfounded makes the values null where no input of Expr holds one, as a constant may decide an AND or an OR.
+func (s *Stream) leaveOutUnfounded(values []float64) {
+	for row := range values {
+		founded := false
+		for i := 0; i < len(s.cursors) && !founded; i++ {
+			founded = s.cursors[i].drives && !math.IsNaN(s.columns[i][row])
+		}
+		if !founded {
+			values[row] = math.NaN()
+		}
+	}
 }
 
 func (s *Stream) allTrue(n int) []float64 {
@@ -196,17 +250,4 @@ func (s *Stream) keep(rows []int64, values, truth []float64) {
 		t = append(t, rows[from:from+n]...)
 	}
 	s.T, s.V, s.Beside, s.keptT = t, values[:len(t)], s.Beside[:min(len(t), len(s.Beside))], t
-}
-
-// keepCuts is keep for a Program that Cuts. A result that is not finite is no point, and cuts nothing.
-func (s *Stream) keepCuts(rows []int64, values, truth []float64) {
-	t, v := s.keptT[:0], values[:0]
-	for i, at := range rows {
-		if !vector.Passes(0, truth[i]) {
-			t, v = append(t, at), append(v, math.NaN())
-		} else if vector.Passes(values[i], 1) {
-			t, v = append(t, at), append(v, values[i])
-		}
-	}
-	s.T, s.V, s.keptT = t, v, t
 }

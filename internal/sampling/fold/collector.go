@@ -89,7 +89,7 @@ func (c *Collector) drain(m *merger, visit func(whole *cell), end func(series.Se
 		sheets = lines.drawAll(p, &m.cell, c.ends[kept[0].group], sheets)
 		points, previous := false, int64(0)
 		err := m.each(p, sheets, func(whole *cell) {
-			if whole.Count == 0 && !p.Previous {
+			if whole.Count == 0 && !p.Previous && !whole.hasRise(p) {
 				return
 			}
 			if points && p.area == Integral {
@@ -159,6 +159,7 @@ func Local(p *Plan, all []Series) ([]Row, error) {
 		}
 		f.Begin(false)
 		f.LimitLines(p.Holds[s.Name])
+		f.Counter(s.Name)
 		f.Points(s.T, s.V, p.Tests(s.Series), func(operand int, at []int64) []float64 {
 			other := cmp.Or(byName[series.Series{Name: p.Operands[operand].Field, Device: s.Device}], &Series{})
 			return Align(nil, at, other.T, other.V)

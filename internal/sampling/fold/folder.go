@@ -29,6 +29,8 @@ type Folder struct {
 	isCut bool   // since its last point
 	cutAt int64
 
+	cutsRises bool // see Counter
+
 	tally    tally
 	tallying bool // the stretch's points go there
 
@@ -60,6 +62,7 @@ func (f *Folder) Reset(p *Plan) {
 // first to its last.
 func (f *Folder) Begin(lone bool) {
 	f.hold, f.isCut, f.tallying = 0, false, false
+	f.Counter("")
 	f.out, f.cells, f.lone, f.parts = sheetWriter{data: f.out.data[:0]}, 0, lone, f.parts[:0]
 	f.cell.reset(0)
 }
@@ -91,7 +94,7 @@ func (f *Folder) closeTally() {
 // LimitLines says how far apart two points of the stretch may lie for a line to join them. Zero is no limit.
 func (f *Folder) LimitLines(hold int64) { f.hold = hold }
 
-// Cut ends the stretch's line at a time after its points so far, and before the next. It is for a plan that CutsLines.
+// Cut ends the stretch's line at a time after its points so far, and before the next. It is for a plan that CutsLines or CutsRises.
 func (f *Folder) Cut(t int64) {
 	if f.isCut {
 		return
@@ -132,9 +135,13 @@ func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
 		for i, holds := range f.passed {
 			if holds == 1 {
 				f.t, f.v = append(f.t, t[i]), append(f.v, v[i])
-			} else if p.CutsLines() {
+			} else if p.CutsLines() || f.cutsRises {
 				f.t, f.v = append(f.t, t[i]), append(f.v, math.NaN())
 			}
+		}
+		if f.cutsRises {
+			f.Readings(t, f.v, v)
+			return
 		}
 		t, v = f.t, f.v
 	}
@@ -212,7 +219,7 @@ func (f *Folder) reach(next chart.Point) {
 			c.addStep(p, from, leaves)
 			from = enters
 		}
-		if f.lone && p.settles && f.cells > 1 {
+		if f.lone && p.settles && f.cells > 1 && c.Count > 0 {
 			c.settle(p)
 		}
 		f.out.cell(p, c)

@@ -56,7 +56,7 @@ type bridge struct{ from, to chart.Point }
 // drawAll appends a sheet for each series, with the lines between its stretches.
 func (l *groupLines) drawAll(p *Plan, c *cell, ends []seriesEnds, sheets [][]byte) [][]byte {
 	slices.SortFunc(ends, func(a, b seriesEnds) int {
-		return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(a.First.T, b.First.T))
+		return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(a.First.T, b.First.T), cmp.Compare(b.First.V, a.First.V)) // a cut comes last
 	})
 	var out sheetWriter
 	for i, e := range ends {

@@ -159,7 +159,7 @@ func (c *cell) has(p *Plan, r Reducer) bool {
 	if r.Op == Integral {
 		return c.span != exact.Int128{} || c.Count > 0 && c.Results[chart.Last].T > c.T
 	}
-	return c.Count > 0 || p.Previous
+	return c.Count > 0 || p.Previous || r.Op == Increase && c.hasRise(p)
 }
 
 // weightedMean is the plain mean if no line has any length, as with a lone point.

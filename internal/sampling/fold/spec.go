@@ -104,6 +104,8 @@ type Spec struct {
 	Holds map[string]int64
 	// Uncut has lines cross what the condition leaves out, text and stale markers. Cutting them needs cluster.Version7.
 	Uncut bool
+	// UncutRises has an Increase cross what the condition leaves out. Cutting it needs cluster.Version8.
+	UncutRises bool
 }
 
 // Request asks for the folds of a Scope.
@@ -275,6 +277,9 @@ func (p *Plan) DrawsLines() bool { return p.area != "" && !p.rises() || p.FindsC
 
 // CutsLines reports whether a Folder must be told where those are cut.
 func (p *Plan) CutsLines() bool { return p.DrawsLines() && !p.Uncut }
+
+// CutsRises reports whether a rise counts only under a condition that names another series than the counter. See rises.go.
+func (p *Plan) CutsRises() bool { return p.area == Increase && !p.UncutRises }
 
 // Bridges reports whether a line counts in the windows that it only passes through. For a mean that is so only where other
 // series of its group have points.

@@ -20,6 +20,8 @@ type Signal struct {
 	Stops []int64
 	// Expired has those of T whose values hold, but are no points.
 	Expired []int64
+	// Steps, if not nil, has the values that hold, in place of the points and the Stops.
+	Steps *Steps
 }
 
 // Points returns the series without what has expired.
@@ -34,7 +36,10 @@ func (s Signal) Points() (kept Signal) {
 
 // At returns the value that holds at a time. A hold of zero is no limit.
 func (s Signal) At(t, hold int64) (v float64, holds bool) {
-	i := sort.Search(len(s.T), func(i int) bool { return s.T[i] > t }) - 1
+	if s.Steps != nil {
+		return s.Steps.at(t, hold)
+	}
+	i := lastUpTo(s.T, t)
 	if i < 0 || hold > 0 && uint64(t-s.T[i]) >= uint64(hold) {
 		return 0, false
 	}
@@ -42,52 +47,23 @@ func (s Signal) At(t, hold int64) (v float64, holds bool) {
 	return s.V[i], k == len(s.Stops) || s.Stops[k] > t
 }
 
+// lastUpTo returns the place of the last of some ascending times that is not after t, or -1.
+func lastUpTo(times []int64, t int64) int {
+	return sort.Search(len(times), func(i int) bool { return times[i] > t }) - 1
+}
+
 // changes returns, in no order, the times at which At may give something else than just before.
 func (s Signal) changes(hold int64) []int64 {
-	times := slices.Concat(s.T, s.Stops)
-	for _, t := range s.T {
+	times, renewed := slices.Concat(s.T, s.Stops), s.T
+	if s.Steps != nil {
+		times, renewed = slices.Clone(s.Steps.T), s.Steps.Renewed
+	}
+	for _, t := range renewed {
 		if t+hold > t {
 			times = append(times, t+hold)
 		}
 	}
 	return times
-}
-
-// Formula defines a derived series by plain functions of its inputs' values.
-type Formula struct {
-	Named int // the first so many inputs are those that Expr names
-	Expr  func(in []float64) float64
-	Where func(in []float64) bool // may be nil
-	Hold  int64
-	Holds map[int]int64 // of some inputs, in place of Hold
-}
-
-// Derive returns the series.
-func (f Formula) Derive(inputs ...Signal) (out Signal) {
-	var times []int64
-	for i, in := range inputs {
-		times = append(times, in.changes(cmp.Or(f.Holds[i], f.Hold))...)
-	}
-	slices.Sort(times)
-	values := make([]float64, len(inputs))
-	for _, t := range slices.Compact(times) {
-		allHold, named, kept := true, false, false
-		for i, in := range inputs {
-			v, holds := in.At(t, cmp.Or(f.Holds[i], f.Hold))
-			_, has := slices.BinarySearch(in.T, t)
-			values[i], allHold, named = v, allHold && holds, named || has && i < f.Named
-			kept = kept || has && i < f.Named && !slices.Contains(in.Expired, t)
-		}
-		if !allHold || f.Where != nil && !f.Where(values) {
-			out.Stops = append(out.Stops, t)
-		} else if v := f.Expr(values); named && !math.IsNaN(v) && !math.IsInf(v, 0) {
-			out.T, out.V = append(out.T, t), append(out.V, v)
-			if !kept {
-				out.Expired = append(out.Expired, t)
-			}
-		}
-	}
-	return out
 }
 
 // State is a value that holds in [Start, End).

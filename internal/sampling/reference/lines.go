@@ -3,7 +3,6 @@ package reference
 import (
 	"math"
 	"math/big"
-	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
 )
@@ -13,7 +12,7 @@ type Line struct {
 	T     []int64
 	V     []float64
 	Fails []bool  // the condition, of each point; it may be nil
-	Ends  []int64 // the times of the field's text and stale markers
+	Ends  []int64 // the ascending times at which no value holds, as at the field's text and stale markers
 	Hold  int64   // zero is no limit
 }
 
@@ -39,7 +38,8 @@ func Areas(windows chart.Windows, lines ...Line) map[int64]Area {
 func (l Line) joins(a, b int) bool {
 	passes := l.Fails == nil || !l.Fails[a] && !l.Fails[b]
 	near := l.Hold == 0 || difference(l.T[b], l.T[a]).Cmp(big.NewInt(l.Hold)) <= 0
-	return passes && near && !slices.ContainsFunc(l.Ends, func(t int64) bool { return l.T[a] < t && t < l.T[b] })
+	last := lastUpTo(l.Ends, l.T[b]-1)
+	return passes && near && (last < 0 || l.Ends[last] <= l.T[a])
 }
 
 func addTrapezoids(areas map[int64]Area, windows chart.Windows, a, b chart.Point) {

@@ -104,7 +104,7 @@ func Decode(text []byte) (Answer, error) {
 	return got, err
 }
 
-var floatMember = regexp.MustCompile(`(^|\.)(v|sum|mean|min|max|first|last|time_weighted_mean|coverage)$`)
+var floatMember = regexp.MustCompile(`(^|\.)(v|sum|mean|min|max|first|last|time_weighted_mean|coverage|energy|increase)$`)
 
 func (a Answer) addJSON(s series.Series, name string, member any) {
 	switch member := member.(type) {
@@ -174,7 +174,15 @@ func (q *Question) want(raw []chart.Line) Answer {
 		}
 		binsOf := all[names[2]]
 		if !q.Stored {
-			add(series.Series{Name: derivedName, Device: device}, q.derive(all, names[:]), binsOf, firstHold(q.Hold))
+			name := series.Series{Name: derivedName, Device: device}
+			switch f, inputs := q.formula(all, names[:]); {
+			case q.Kind == Increase:
+				q.addIncrease(want, name, f, inputs)
+			case q.BeforeVersion8:
+				add(name, f.DeriveBeforeVersion8(inputs...), binsOf, firstHold(q.Hold))
+			default:
+				add(name, f.Derive(inputs...), binsOf, firstHold(q.Hold))
+			}
 			continue
 		}
 		hold := firstHold(q.Hold, q.fieldHold(q.Fields[0]))
@@ -189,8 +197,8 @@ func (q *Question) want(raw []chart.Line) Answer {
 	return want
 }
 
-// derive works out the recipe from the Fields of one device.
-func (q *Question) derive(all signals, fields []series.Series) reference.Signal {
+// formula returns the recipe, and its inputs from the Fields of one device.
+func (q *Question) formula(all signals, fields []series.Series) (reference.Formula, []reference.Signal) {
 	r, holds := recipes[q.Recipe], map[int]int64{}
 	last := r.inputs - 1
 	if q.with() != nil {
@@ -210,7 +218,7 @@ func (q *Question) derive(all signals, fields []series.Series) reference.Signal 
 		Where: func(in []float64) bool {
 			return r.holds == nil || r.holds(in[0], in[min(1, len(in)-1)], in[len(in)-1], q.K)
 		},
-	}.Derive(inputs...)
+	}, inputs
 }
 
 func (q *Question) addWanted(want Answer, name series.Series, s, binsOf reference.Signal, hold int64) {
@@ -240,6 +248,8 @@ func (q *Question) addWanted(want Answer, name series.Series, s, binsOf referenc
 		for _, w := range s.Bins(binsOf, q.Width, q.Start, q.End, firstHold(q.Hold, q.fieldHold(q.Fields[2]))) {
 			want.addWindow(name, "bin", q.functions(), &w)
 		}
+	case Energy:
+		q.addEnergy(want, name, held, hold)
 	default:
 		q.addHeld(want, name, held, hold)
 	}

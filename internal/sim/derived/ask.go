@@ -24,7 +24,7 @@ func (q *Question) HTTP(snapshot string) (path string, body map[string]any) {
 	if len(q.OwnHolds) > 0 {
 		item["holds"] = q.OwnHolds
 	}
-	if q.Kind != Chart && q.Kind != Export && q.Kind != Aggregate {
+	if q.Kind != Chart && q.Kind != Export && q.Kind != Aggregate && q.Kind != Increase {
 		setUnlessZero(body, "hold", q.Hold)
 	}
 	switch q.Kind {

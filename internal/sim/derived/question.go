@@ -28,12 +28,14 @@ const (
 	States    Kind = "states"
 	Durations Kind = "durations"
 	Export    Kind = "derived exports"
+	Energy    Kind = "derived energies"
+	Increase  Kind = "derived increases"
 )
 
 // Kinds lists them all.
-var Kinds = []Kind{Chart, Aggregate, Held, Bins, States, Durations, Export}
+var Kinds = []Kind{Chart, Aggregate, Held, Bins, States, Durations, Export, Energy, Increase}
 
-// recipe is a formula of the inputs a, b and c and of a number k, as text and as plain Go.
+// recipe is a formula of the inputs a, b and c and of a number k, as text and as plain Go. An input that holds no value is NaN.
 type recipe struct {
 	inputs, named int // those that Expr names come first
 	expr, where   string
@@ -49,18 +51,34 @@ var recipes = []recipe{
 	{2, 2, "$a - $b", "", func(a, b, _, _ float64) float64 { return a - b }, nil},
 	{2, 2, "$a / $b", "", func(a, b, _, _ float64) float64 { return a / b }, nil},
 	{2, 1, "$a", "$b >= $k", func(a, _, _, _ float64) float64 { return a }, func(_, b, _, k float64) bool { return b >= k }},
-	{2, 1, "sqrt($a)", "$b != $k", func(a, _, _, _ float64) float64 { return math.Sqrt(a) }, func(_, b, _, k float64) bool { return b != k }},
+	{2, 1, "sqrt($a)", "$b != $k", func(a, _, _, _ float64) float64 { return math.Sqrt(a) }, func(_, b, _, k float64) bool { return b < k || b > k }},
 	{3, 3, "$a * $b + $c", "", func(a, b, c, _ float64) float64 { return float64(a*b) + c }, nil},
 	{
 		3, 2, "$a + $b", "$c <= $k OR $a > $b AND $c > 0",
 		func(a, b, _, _ float64) float64 { return a + b }, func(a, b, c, k float64) bool { return c <= k || a > b && c > 0 },
 	},
+	{2, 2, "$a > $k OR $b > $k", "", func(a, b, _, k float64) float64 { return decided(1, a > k || b > k, a, b) }, nil},
+	{2, 2, "$a >= $k AND $b >= $k", "", func(a, b, _, k float64) float64 { return decided(0, a < k || b < k, a, b) }, nil},
+	{3, 1, "$a", "$b > $k OR $c <= $k", func(a, _, _, _ float64) float64 { return a }, func(_, b, c, k float64) bool { return b > k || c <= k }},
+	{2, 1, "$a", "$b >= $k AND $a <= $b", func(a, _, _, _ float64) float64 { return a }, func(a, b, _, k float64) bool { return b >= k && a <= b }},
 	{1, 1, "$a = 'RUN'", "", func(a, _, _, _ float64) float64 { return a }, nil},
 	{2, 1, "$a", "$b = 'RUN'", func(a, _, _, _ float64) float64 { return a }, func(_, b, _, _ float64) bool { return b == 1 }},
+	{2, 2, "$a > $k OR $b = 'RUN'", "", func(a, b, _, k float64) float64 { return decided(1, a > k || b == 1, a, b) }, nil},
 }
 
 // numberRecipes is how many come before those whose last input is text.
-const numberRecipes = 10
+const numberRecipes = 14
+
+// decided returns the result of an AND or an OR of tests of a and b: that which one side can give by itself, if one does.
+func decided(result float64, byOneSide bool, a, b float64) float64 {
+	switch {
+	case byOneSide:
+		return result
+	case math.IsNaN(a) || math.IsNaN(b):
+		return math.NaN()
+	}
+	return 1 - result
+}
 
 func truth(holds bool) float64 {
 	if holds {
@@ -105,6 +123,8 @@ type Question struct {
 	Coverage, Merged bool
 
 	Spared map[series.Series]chart.Point // see LearnSpared
+
+	BeforeVersion8 bool // see GoesBy
 }
 
 const derivedName = "made"
@@ -122,7 +142,7 @@ func New(rng *rand.Rand, devices string, raw []chart.Line) (*Question, bool) {
 		Recipe: rng.IntN(numberRecipes), Method: req.Method, Points: min(req.Points, 1<<16), Gaps: req.GapNanos, Neighbours: rng.IntN(3) == 0,
 	}
 	q.Grid = q.Method != chart.LTTB && q.Points > 4 && rng.IntN(2) == 0
-	q.Stored = !slices.Contains([]Kind{Chart, Aggregate, Export}, q.Kind) && rng.IntN(3) == 0
+	q.Stored = !slices.Contains([]Kind{Chart, Aggregate, Export, Energy, Increase}, q.Kind) && rng.IntN(3) == 0
 	length := func() int64 { // about that between some points
 		i := rng.IntN(len(line.T))
 		return max(1, line.T[min(i+1+rng.IntN(3), len(line.T)-1)]-line.T[i]+rng.Int64N(3)-1)
@@ -187,6 +207,10 @@ func (q *Question) functions() chart.Functions {
 	switch {
 	case q.Merged:
 		return chart.SetOf(chart.Coverage)
+	case q.Kind == Energy:
+		return chart.SetOf(chart.Count, chart.Max, chart.Energy)
+	case q.Kind == Increase:
+		return chart.SetOf(chart.Count, chart.Max, chart.Increase)
 	case q.Kinds != series.OnlyNumbers:
 		functions = chart.SetOf(chart.Count, chart.First, chart.Last)
 	case q.Kind == Held:

@@ -61,6 +61,9 @@ func (r *rig) deriveFromSnapshot(pause time.Duration) error {
 }
 
 func (r *rig) checkDerived(q *derived.Question, token string, raw []chart.Line) error {
+	if !q.GoesBy(token) {
+		return nil
+	}
 	ask := func(q *derived.Question) (got derived.Answer, _ error) {
 		err := r.on(r.Any(), 2*requestLimit, func(ctx context.Context, n *node.Node) (err error) {
 			got, err = q.Ask(ctx, n.Query, token, requestLimit)

@@ -10,8 +10,8 @@ import (
 	"github.com/shardline/shardline/internal/node"
 )
 
-// Two devices differ only in an expired mode. Each spares the same values, so nothing can tell them apart.
-func TestAFormulaHoldsNoValueThatNeedsTwoExpiredPointsOfAnInput(t *testing.T) {
+// The devices differ only in modes that no longer hold, and that expire.
+func TestAFormulaHoldsTheSameValueOnceItsInputsHaveExpired(t *testing.T) {
 	t.Parallel()
 	onThreeNodes(t, func(r *rig) {
 		const ran, stood, steady = 0, 1, 2
@@ -33,11 +33,11 @@ func TestAFormulaHoldsNoValueThatNeedsTwoExpiredPointsOfAnInput(t *testing.T) {
 			all = append(all, at(d, "rated", 2, "9"), at(d, "power", 2, "4"), at(d, "flag", spareSlots-1, "1"))
 		}
 		r.send(all)
-		r.wantHeadroomOf(device(ran), device(steady))
+		r.wantHeadroomOf(device(ran), device(stood), device(steady))
 		for _, field := range spareFields {
 			s.setRule(field, 10)
 		}
-		r.wantHeadroomOf(device(steady))
+		r.wantHeadroomOf(device(ran), device(stood), device(steady))
 	})
 }
 
