@@ -25,7 +25,7 @@ func (*fieldCommand) Help() string {
 
 Examples:
 
-  shardline field set power --hold 10m --unit kW
+  shardline field set power --hold 30m --unit kW
   shardline field set mode --hold forever
   shardline field unset power --hold
   shardline field list`

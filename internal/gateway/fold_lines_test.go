@@ -99,8 +99,11 @@ func askForPower(req *fold.Request, way int) (conditional bool) {
 }
 
 func TestLinesEqualTheModelHoweverTheyAreStoredAndAskedFor(t *testing.T) {
-	for seed := range uint64(400) {
+	for seed := range uint64(700) {
 		w := newWorld(seed, 1+int(seed%5), 1+int(seed%3))
+		if seed >= 400 { // the wind has the power's times, so the rule of release 0.7.0 gives the same
+			w.topo.ClusterVersion = cluster.Version7
+		}
 		stored := []int64{0, cluster.HoldForever, 5, 40}[w.rng.IntN(4)]
 		w.topo.SetMetadata([]cluster.Field{{Name: "power", Hold: stored}}, []string{"turbine"})
 		req := fold.Request{Scope: chart.Scope{Start: w.rng.Int64N(100), End: 1000 - w.rng.Int64N(100), Kinds: series.OnlyNumbers}}

@@ -5,7 +5,7 @@ mutant text-shortened storage/state/late.go 'l.short, l.strings' 'l.short, nil' 
 mutant text-refused storage/state/strings.go '+len(receipt.NoRoom) == 0 {' '+len(receipt.NoRoom) >= 0 {' ./internal/storage/state -run AFloodOfStrings
 mutant text-buried storage/state/state.go 'if s.LastBurial == index {' 'if false {' "${text[@]}"
 mutant text-delete storage/state/deleteplan.go ' || p.exact[name.Numbers()]' '' "${text[@]}"
-mutant text-carry query/scan/lasts.go 'test != nil && carried[i].Has' 'test != nil && false' ./internal/e2e -run TextHasANumbersPromises
+mutant text-carry query/scan/lasts.go 'if carried[i].Has {' 'if false {' ./internal/e2e -run TextHasANumbersPromises
 twins=(./internal/e2e -run TwoStringsOfOneCode)
 mutant text-twin-in-head storage/state/write.go 'if s.meetsTwins(brought) {' 'if false {' ./internal/storage/state -run TwoStringsOfOneCode
 mutant text-twin-in-file storage/state/strings_late.go 'len(l.strings) == 0 ||' 'len(l.strings) >= 0 ||' "${twins[@]}"

@@ -5,7 +5,7 @@ mutant totals-twins gateway/fold_devices.go 'if len(exposed) == 0 {' 'if len(exp
 mutant totals-scanned gateway/fold_devices.go 'if len(all) == len(listed) {' 'if true {' ./internal/gateway -run MergedOrParted
 mutant totals-lacking-label sampling/fold/devices.go 'other.values[i] != "" {' 'i < len(other.values) {' ./internal/sampling/fold -run PlainDefinitions
 mutant totals-subquery query/plan/lines.go 'sub.checkDevices(p, found); err != nil' 'sub.checkDevices(p, nil); err != nil' ./internal/e2e -run ATotalNeedsLabels
-mutant lines-condition sampling/fold/folder.go '} else if p.CutsLines() {' '} else if false {' ./internal/gateway -run LinesEqualTheModel
+mutant lines-condition sampling/fold/folder.go '} else if p.CutsLines() || f' '} else if f' ./internal/gateway -run LinesEqualTheModel
 mutant lines-hold sampling/fold/lines.go 'return hold == 0 ||' 'return true ||' ./internal/gateway -run LinesEqualTheModel
 mutant lines-between-stretches sampling/fold/folder.go 'if f.isCut && f.plan.area != "" {' 'if false {' ./internal/gateway -run LinesEqualTheModel
 mutant lines-enders query/worker/fold_stretches.go 'ender != nil {' 'ender != nil && false {' ./internal/gateway -run LinesEqualTheModel

@@ -10,7 +10,7 @@ import (
 const MaxInputs = 32
 
 // Derived defines a series for each device that a selector matches. It has a point at each time at which an input of Expr has one,
-// every input holds a value, Where is true, and Expr is finite.
+// Where is true, and Expr is finite. An input that holds no value is null.
 type Derived struct {
 	Name        string
 	Devices     string // a selector that names no series

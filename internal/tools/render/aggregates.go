@@ -91,8 +91,8 @@ func appendCells(cells []string, s *client.Windows, f client.Function, k int, zo
 		return append(cells, strconv.FormatInt(s.Count[k], 10))
 	}
 	values, times := s.Column(f)
-	needsPoint := f != client.Sum && f != client.TimeWeightedMean && f != client.Coverage
-	if s.Count != nil && s.Count[k] == 0 && needsPoint {
+	needsPoint := f != client.Sum && f != client.TimeWeightedMean && f != client.Coverage && f != client.Increase
+	if s.Count != nil && s.Count[k] == 0 && needsPoint || s.Type != client.Text && math.IsNaN(values[k]) {
 		return append(cells, make([]string, 1+min(1, len(times)))...)
 	}
 	if s.Type == client.Text && f != client.Coverage {
@@ -101,9 +101,6 @@ func appendCells(cells []string, s *client.Windows, f client.Function, k int, zo
 			all = s.LastText
 		}
 		return append(cells, flat.AllButWords.Cell(all[k]), string(appendTime(nil, times[k], zone)))
-	}
-	if math.IsNaN(values[k]) {
-		return append(cells, "")
 	}
 	cells = append(cells, string(flat.AppendValue(nil, values[k])))
 	if times != nil {
