@@ -17,6 +17,7 @@ type Deletion struct {
 // Deleted is the series that have lost points so far, and those points. A repeat includes what earlier tries did.
 type Deleted struct {
 	Series, Points int64
+	Spared         int64   // in a dry run, the values that hold although their points have expired
 	Range          Range   // that of the first try with the ID, which may have read "now" earlier
 	Fraction       float64 // of the work that is done
 }

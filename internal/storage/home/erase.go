@@ -32,6 +32,11 @@ type erasure struct {
 	devices  []series.Device // that are left
 	passed   int
 	transfer uint64 // the group's LastTransfer, from before done and devices were read
+
+	recorded   uint64        // see state.Delete, for the devices before recordedTo
+	recordedTo series.Device // empty until the next batch has been looked at
+	counted    *state.Delete // the last batch of a dry run
+	spared     int64
 }
 
 func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (*leaders.DeleteReply, error) {
@@ -75,6 +80,7 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 	}
 	return &leaders.DeleteReply{
 		Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.positionSince(began), Narrowed: req.Narrowing != nil,
+		Spared: e.spared,
 	}, nil
 }
 
@@ -121,6 +127,13 @@ func (e *erasure) catchUp() error {
 func (e *erasure) batch(ctx context.Context) error {
 	for known := (knownRanks{}); ; {
 		err := e.tryBatch(ctx, known)
+		if unrecorded, ok := errors.AsType[unrecordedError](err); ok {
+			e.recorded = e.recordExpired(ctx, unrecorded.spans)
+			continue
+		}
+		if err == nil {
+			return e.countSpared(ctx)
+		}
 		unread, ok := errors.AsType[unreadError](err)
 		if !ok {
 			return err
@@ -134,6 +147,40 @@ func (e *erasure) batch(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// countSpared follows a batch. A change of retention takes no such value.
+func (e *erasure) countSpared(ctx context.Context) error {
+	batch := e.counted
+	if e.counted = nil; batch == nil || len(batch.Series) == 0 || e.req.Narrowing != nil {
+		return nil
+	}
+	spared, err := e.svc.countSpared(ctx, e.group, batch.Checked, Selection{IDs: batch.Series, First: batch.First, Last: batch.Last})
+	e.spared += spared
+	return err
+}
+
+// unrecordedError ends a try of a batch that takes expired points, which must first be read for the record of lost spans.
+type unrecordedError struct{ spans []state.Replaced }
+
+func (unrecordedError) Error() string { return "the expired points have yet to be recorded" }
+
+// checkRecorded gives an entry its Recorded.
+func (e *erasure) checkRecorded(entry *state.Delete, views []View) error {
+	if e.req.DryRun || !e.keepsLosses() {
+		return nil
+	}
+	if entry.Next > e.recordedTo {
+		spans := make([]state.Replaced, len(views))
+		for i := range views {
+			spans[i] = state.Replaced{Series: views[i].Series, First: entry.First, Last: entry.Last}
+		}
+		if e.recorded, e.recordedTo = entry.Checked, entry.Next; len(e.state.ExpiredIn(spans)) > 0 {
+			return unrecordedError{spans}
+		}
+	}
+	entry.Recorded = e.recorded
+	return nil
 }
 
 // unreadError ends a try of a batch whose tally needs a store.
@@ -151,7 +198,7 @@ func (e *erasure) tryBatch(ctx context.Context, known knownRanks) (err error) {
 		if err != nil {
 			return err
 		}
-		e.devices, e.listed = e.state.Unvisited(e.req.ID, e.devices), true
+		e.devices, e.listed, e.recordedTo = e.state.Unvisited(e.req.ID, e.devices), true, ""
 	}
 	var (
 		entry *state.Delete
@@ -187,6 +234,9 @@ func (e *erasure) tryBatch(ctx context.Context, known knownRanks) (err error) {
 			}
 		}
 	}
+	if err := e.checkRecorded(entry, views); err != nil {
+		return err
+	}
 	tally := state.NewTally(views, e.target.Last)
 	if known.needsStore(tally) {
 		return unreadError{tally}
@@ -212,7 +262,7 @@ func (e *erasure) tryBatch(ctx context.Context, known knownRanks) (err error) {
 	for i := range views {
 		e.done.AddSeries(views[i].Series.Name, entry.Sealed[i]+int64(len(views[i].T)))
 	}
-	e.done.Next, e.done.Done = entry.Next, entry.Done
+	e.done.Next, e.done.Done, e.counted = entry.Next, entry.Done, entry
 	return nil
 }
 

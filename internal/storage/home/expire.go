@@ -35,7 +35,7 @@ func (r *replica) expiryDue() bool {
 
 func (r *replica) rulesDue(t *cluster.Topology) bool {
 	e, rules := &r.expirer, t.Retention
-	if r.sparer.dead.Load() != nil {
+	if r.sparer.dead.Load() != nil || t.Has(cluster.Version8) && r.state.MayHaveUnrecordedLosses() {
 		return true
 	}
 	if len(rules) == 0 && !r.state.HasSparedValues() { // which go when their device has no point left
@@ -78,6 +78,9 @@ func (r *replica) expire(unlimited context.Context) error {
 			return err
 		}
 	}
+	if err := r.keepLosses(ctx); err != nil {
+		return err
+	}
 	logged := retention.SinceReset(r.state.Rules(), topology.RetentionResets)
 	at := topology.StandbyClock()
 	if at == 0 {
@@ -86,6 +89,12 @@ func (r *replica) expire(unlimited context.Context) error {
 	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged), Noted: true}
 	if topology.Has(cluster.Version7) {
 		entry.Spares, entry.Forever = true, topology.Metadata.FieldsHeldForever()
+	}
+	if r.state.Stats().SparesSince != 0 && r.awaitsPoints(ctx, topology) {
+		entry.Spares = false // which the group goes on doing, so this only keeps the values of dead devices
+		r.sparer.overruled.Store(true)
+	} else if r.sparer.overruled.Swap(false) {
+		r.sparer.again.Store(true)
 	}
 	dead := r.sparer.dead.Load()
 	if dead != nil {
@@ -117,6 +126,14 @@ func (r *replica) expire(unlimited context.Context) error {
 	r.expirer.logged, r.expirer.at, r.expirer.term = topology, r.svc.Runtime.Now(), r.state.Stats().Term
 	r.expirer.inForce.Store(topology.Version)
 	return nil
+}
+
+// awaitsPoints reports whether a device that has no point left may yet get some, or may yet give its values to another name.
+func (r *replica) awaitsPoints(ctx context.Context, t *cluster.Topology) bool {
+	if len(t.Renames) > 0 || t.Standby != nil {
+		return len(t.Renames) > 0
+	}
+	return slices.ContainsFunc(r.state.Restores(), func(run state.Restoring) bool { return run.Open && r.isRunning(ctx, run) })
 }
 
 // lastExpiring returns the latest time that the series of a narrowing may lose by clocks as they are now.

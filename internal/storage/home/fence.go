@@ -83,12 +83,18 @@ func (r *replica) closeOrphans(ctx context.Context) error {
 	runs := slices.DeleteFunc(r.state.Restores(), func(run state.Restoring) bool { return !run.Open })
 	return sched.Each(r.svc.Runtime, len(runs), len(runs), func(i int) error {
 		run := runs[i]
-		limited, cancel := r.svc.Runtime.WithTimeout(ctx, orphanAfter)
-		defer cancel()
-		if _, err := leaders.RunningMethod.Call(limited, r.svc.Net, run.Node, &state.Writer{Key: run.Key, Epoch: run.Epoch}); err == nil {
+		if r.isRunning(ctx, run) {
 			return nil
 		}
 		_, _, err := r.propose(ctx, closing(run), nil)
 		return err
 	})
+}
+
+// isRunning asks the node of a restore.
+func (r *replica) isRunning(ctx context.Context, run state.Restoring) bool {
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, orphanAfter)
+	defer cancel()
+	_, err := leaders.RunningMethod.Call(ctx, r.svc.Net, run.Node, &state.Writer{Key: run.Key, Epoch: run.Epoch})
+	return err == nil
 }

@@ -58,6 +58,8 @@ type WriteHeader struct {
 	Generation uint64 // see batch.Part
 	// TravelNanos, if not zero, says that the part left on a tick, and waits for others only until so long after that.
 	TravelNanos int64
+	// Carries says that the points come from another name, so those that are too old are lost as if they had expired.
+	Carries bool
 }
 
 // WriteReceipt is a leader's answer about a part.

@@ -51,13 +51,14 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 		if err != nil {
 			return err
 		}
+		recorded := r.recordExpired(ctx, req.Spans)
 		if len(unsealed) > 0 { // it would make a seal stale
 			if err := r.sealer.turn.Acquire(ctx, s.Runtime); err != nil {
 				return err
 			}
 			defer r.sealer.turn.Release()
 		}
-		reply, err = r.logReplace(ctx, req, call, emptied)
+		reply, err = r.logReplace(ctx, req, call, emptied, recorded)
 		return err
 	})
 	if !errors.Is(err, ErrStepsLost) {
@@ -71,7 +72,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 	return &ReplaceReply{Position: r.positionSince(began), Lost: !done}, nil
 }
 
-func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *erasing, emptied *state.Emptied) (*ReplaceReply, error) {
+func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *erasing, emptied *state.Emptied, recorded uint64) (*ReplaceReply, error) {
 	way := passage{replica: r, header: &req.Header, part: partOfDevices(req.Spans), awaited: req.Header.awaited()}
 	defer way.end()
 	for {
@@ -87,6 +88,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *era
 		}
 		entry.ID, entry.Once = cmp.Or(req.Once, req.Header.ID), req.Once != state.WriteID{}
 		entry.Spans, entry.Seen, entry.Emptied = req.Spans, req.Seen, emptied
+		entry.Recorded, entry.Unchanged = recorded, req.Unchanged && r.keepsLosses()
 		if applied, untried := r.state.Unreplaced(req.Seen); req.Repeat && untried {
 			entry.Seen = applied + 1
 		}
@@ -170,7 +172,7 @@ func (r *replica) countReplaced(ctx context.Context, req *ReplaceRequest) (*Repl
 		}
 		all[len(all)-1].Exact = append(all[len(all)-1].Exact, span.Series)
 	}
-	counts := make([][]int64, len(all))
+	counts, spared := make([][]int64, len(all)), make([]int64, len(all))
 	err = sched.Each(r.svc.Runtime, len(all), atOnce, func(i int) error {
 		reading, err := r.svc.Read(ctx, r.group, index, all[i])
 		if err == nil {
@@ -179,11 +181,18 @@ func (r *replica) countReplaced(ctx context.Context, req *ReplaceRequest) (*Repl
 		for k := range counts[i] {
 			counts[i][k] += int64(len(reading.Views[k].T))
 		}
+		if err == nil {
+			spared[i], err = r.svc.countSpared(ctx, r.group, index, *all[i])
+		}
 		return err
 	})
 	var total state.Deletion
 	for _, points := range slices.Concat(counts...) {
 		total.Add(points)
 	}
-	return &ReplaceReply{Position: r.positionSince(index), Series: total.Series, Points: total.Points}, err
+	reply := &ReplaceReply{Position: r.positionSince(index), Series: total.Series, Points: total.Points}
+	for _, values := range spared {
+		reply.Spared += values
+	}
+	return reply, err
 }

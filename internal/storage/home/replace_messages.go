@@ -42,6 +42,7 @@ type Step struct {
 	Files    []manifest.Built
 	Integers []uint32
 	Spared   []retention.Spared // as in state.Replace
+	Lost     []retention.Lost   // likewise
 }
 
 // Steps answers StepsMethod.
@@ -60,6 +61,8 @@ type ReplaceRequest struct {
 	Once state.WriteID
 	// Repeat waives Seen in a group that has replaced nothing since, and so has had no earlier try.
 	Repeat bool
+	// Unchanged is that of state.Replace.
+	Unchanged bool
 }
 
 // ReplaceReply is the outcome of a replacement in one group.
@@ -70,4 +73,6 @@ type ReplaceReply struct {
 	Series, Points int64
 	// Lost says that nothing was replaced or will be, as the steps are gone or devices have left the group.
 	Lost bool
+	// Spared is how many spared values a dry run has found in the spans.
+	Spared int64
 }

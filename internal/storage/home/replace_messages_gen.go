@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplaceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Position.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Position")
@@ -23,6 +23,7 @@ func (z *ReplaceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Series)
 	o = msgp.AppendInt64(o, z.Points)
 	o = msgp.AppendBool(o, z.Lost)
+	o = msgp.AppendInt64(o, z.Spared)
 	return
 }
 
@@ -75,6 +76,14 @@ func (z *ReplaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Spared, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -89,15 +98,15 @@ func (z *ReplaceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ReplaceReply) Msgsize() (s int) {
-	s = 1 + z.Position.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Position.Msgsize() + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *ReplaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Header.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Header")
@@ -121,6 +130,7 @@ func (z *ReplaceRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Repeat)
+	o = msgp.AppendBool(o, z.Unchanged)
 	return
 }
 
@@ -210,6 +220,14 @@ func (z *ReplaceRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unchanged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unchanged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -228,7 +246,7 @@ func (z *ReplaceRequest) Msgsize() (s int) {
 	for za0001 := range z.Spans {
 		s += z.Spans[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Once.Msgsize() + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + z.Once.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -378,8 +396,8 @@ func (z *StageRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Of.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Of")
@@ -404,6 +422,14 @@ func (z *Step) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Spared[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Spared", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0004 := range z.Lost {
+		o, err = z.Lost[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0004)
 			return
 		}
 	}
@@ -506,6 +532,27 @@ func (z *Step) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if cap(z.Lost) >= int(zb0005) {
+			z.Lost = (z.Lost)[:zb0005]
+		} else {
+			z.Lost = make([]retention.Lost, zb0005)
+		}
+		for za0004 := range z.Lost {
+			bts, err = z.Lost[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -527,6 +574,10 @@ func (z *Step) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize
 	for za0003 := range z.Spared {
 		s += z.Spared[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Lost {
+		s += z.Lost[za0004].Msgsize()
 	}
 	return
 }

@@ -70,7 +70,7 @@ func (s *staging) renew(id state.WriteID, steps int, until time.Duration) *state
 		if step.Of == id && step.Number < steps {
 			step.until, entry.Jobs = until, append(entry.Jobs, step.Job)
 			entry.Files, entry.Integers = append(entry.Files, step.Files...), append(entry.Integers, step.Integers...)
-			entry.Spared = append(entry.Spared, step.Spared...)
+			entry.Spared, entry.Lost = append(entry.Spared, step.Spared...), append(entry.Lost, step.Lost...)
 		}
 	}
 	if len(entry.Jobs) < steps {
@@ -243,7 +243,7 @@ func (r *replica) buildStep(ctx context.Context, step *stagedStep, present int64
 		err = r.checkTooOld(ctx, part, staged.TooOld)
 	}
 	if err == nil && r.svc.Control.Topology().Has(cluster.Version7) {
-		step.Spared, err = lastRefused(part, staged.TooOld)
+		err = r.leaveOut(step, part, staged.TooOld)
 	}
 	if err != nil {
 		return 0, err
@@ -257,4 +257,16 @@ func (r *replica) buildStep(ctx context.Context, step *stagedStep, present int64
 	step.Integers = staged.Integers
 	step.Files, err = finish()
 	return len(staged.TooOld), err
+}
+
+// leaveOut gives a step what stands for those of its points that are too old.
+func (r *replica) leaveOut(step *stagedStep, part []byte, tooOld []uint32) error {
+	left, err := state.LeftOut(part, tooOld)
+	if err != nil {
+		return err
+	}
+	if step.Spared = left.Values; r.svc.Control.Topology().Has(cluster.Version8) {
+		step.Lost = left.Lost
+	}
+	return nil
 }

@@ -152,6 +152,7 @@ func New(cfg Config) *Service {
 	leaders.RetentionMethod.Handle(cfg.Net, s.serveRetention)
 	leaders.BestowMethod.Handle(cfg.Net, s.serveBestow)
 	leaders.SparedMethod.Handle(cfg.Net, s.serveSpared)
+	leaders.LostMethod.Handle(cfg.Net, s.serveLost)
 	leaders.RecheckMethod.Handle(cfg.Net, s.serveRecheck)
 	leaders.DeleteMethod.Handle(cfg.Net, s.serveDelete)
 	StageMethod.Handle(cfg.Net, s.serveStage)

@@ -24,6 +24,8 @@ type sparer struct {
 	forever []string  // the fields that held so then
 	judged  uint64    // the index at which the devices were last looked at
 	dead    atomic.Pointer[deadDevices]
+	// The last state.Retain has kept the values of dead devices, so they must be found again once one takes them.
+	overruled, again atomic.Bool
 }
 
 // deadDevices wait for the next state.Retain.
@@ -42,13 +44,13 @@ func (r *replica) heldForever() []string {
 
 func (r *replica) spareDue() bool {
 	s, stats := &r.sparer, r.state.Stats()
-	return stats.SparesSince != 0 && s.dead.Load() == nil && (changesToSpare(stats) != s.seen || !slices.Equal(s.forever, r.heldForever()))
+	return stats.SparesSince != 0 && s.dead.Load() == nil && (changesToSpare(stats) != s.seen || s.again.Load() || !slices.Equal(s.forever, r.heldForever()))
 }
 
 func (r *replica) spare(ctx context.Context) error {
 	s, seen, forever := &r.sparer, changesToSpare(r.state.Stats()), r.heldForever()
-	if !slices.Equal(forever, s.forever) {
-		s.judged = 0
+	if s.again.Swap(false) || !slices.Equal(forever, s.forever) {
+		s.judged, s.seen = 0, [3]uint64{}
 	}
 	ids, err := r.state.Unspared()
 	if err == nil {
@@ -129,6 +131,9 @@ func (r *replica) logSomeSpared(ctx context.Context, ids []uint32, wanted narrow
 	if len(entry.Found) == 0 {
 		return unread
 	}
+	if err := r.addSpans(limited, entry); err != nil {
+		return err
+	}
 	_, result, err := r.propose(ctx, entry, nil)
 	if err == nil && result.Stale {
 		err = errSpareOvertaken
@@ -143,32 +148,63 @@ func (s *Service) serveBestow(ctx context.Context, req *leaders.BestowRequest) (
 		return nil, err
 	}
 	entry, began := req.Entry, r.state.Stats().Applied
-	spans := make([]state.Replaced, len(entry.Values))
-	for i, v := range entry.Values {
-		spans[i].Series = v.Series
+	var spans []state.Replaced
+	for _, v := range entry.Values {
+		spans = append(spans, state.Replaced{Series: v.Series})
+	}
+	for _, lost := range entry.Lost {
+		if !lost.Spans.Sound() || !lost.Undeleted.Sound() {
+			return nil, cluster.Errorf(cluster.BadRequest, "the lost spans of %.300v are not in order", lost.Series)
+		}
+		if !lost.Unnamed() {
+			spans = append(spans, state.Replaced{Series: lost.Series})
+		}
+	}
+	if entry.Checked = began; len(spans) == 0 {
+		return &rpc.Empty{}, r.bestowFinally(ctx, &entry, began)
 	}
 	header := &WriteHeader{Group: req.Group, By: entry.By, Modulus: req.Modulus, Generation: req.Generation}
 	if entry.Checked, err = r.checkHome(ctx, header, partOfDevices(spans)); err != nil {
 		return nil, err
 	}
-	if err := r.bestow(ctx, &entry); err != nil {
-		return nil, err
-	}
-	return &rpc.Empty{}, r.makeFinal(ctx, began)
+	return &rpc.Empty{}, r.bestowFinally(ctx, &entry, began)
 }
 
-// bestow logs the part of an entry that changes anything.
+func (r *replica) bestowFinally(ctx context.Context, entry *state.Bestow, began uint64) error {
+	if err := r.bestow(ctx, entry); err != nil {
+		return err
+	}
+	return r.makeFinal(ctx, began)
+}
+
+// bestow logs the part of an entry that changes anything. The values come first, as a lost point that has left none ends others.
 func (r *replica) bestow(ctx context.Context, entry *state.Bestow) error {
-	for some := range slices.Chunk(r.state.Unbestowed(entry), seriesPerSpare) {
-		part := *entry
-		part.Values = some
-		_, result, err := r.propose(ctx, &part, nil)
-		if err != nil {
+	if len(entry.Values)+len(entry.Lost) == 0 {
+		return nil
+	}
+	if err := r.keepLosses(ctx); err != nil {
+		return err
+	}
+	part := *entry
+	part.Lost = nil
+	for part.Values = range slices.Chunk(r.state.Unbestowed(entry), seriesPerSpare) {
+		if err := r.logBestow(ctx, &part); err != nil {
 			return err
 		}
-		if result.Stale {
-			return cmp.Or[error](r.checkFence(entry.By), cluster.Errorf(cluster.Overloaded, "group %d changed while spared values were being stored", r.group))
+	}
+	part.Values = nil
+	for part.Lost = range slices.Chunk(r.state.UnbestowedLosses(entry), seriesPerSpare) {
+		if err := r.logBestow(ctx, &part); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (r *replica) logBestow(ctx context.Context, entry *state.Bestow) error {
+	_, result, err := r.propose(ctx, entry, nil)
+	if err == nil && result.Stale {
+		return cmp.Or[error](r.checkFence(entry.By), cluster.Errorf(cluster.Overloaded, "group %d changed while spared values were being stored", r.group))
+	}
+	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/head"
@@ -45,7 +46,7 @@ func (p *pageCopy) run(ctx context.Context) error {
 	if err := p.offer(ctx, &state.Bestow{Values: p.page.Traces, Traces: true}); err != nil {
 		return err
 	}
-	if err := p.offer(ctx, &state.Bestow{Values: p.page.Spared}); err != nil {
+	if err := p.offer(ctx, &state.Bestow{Values: p.page.Spared, Lost: p.page.Lost}); err != nil {
 		return err
 	}
 	var runs []pageRun
@@ -101,7 +102,7 @@ func (p *pageCopy) align(ctx context.Context, whole bool) error {
 	all := make([]state.Aligned, len(p.page.Series))
 	for i := range all {
 		if all[i] = p.page.Series[i].Aligned; whole {
-			all[i].Erased, all[i].Whole = nil, true
+			all[i].Erased, all[i].Unspared, all[i].Whole = nil, retention.Value{}, true
 		}
 	}
 	if all = p.state.Unaligned(all, p.first && !whole); len(all) == 0 {
@@ -200,11 +201,11 @@ func (p *pageCopy) flush(ctx context.Context) error {
 		if err := p.checkExpired(ctx, part.Data, receipt.Outcome.TooOld); err != nil {
 			return err
 		}
-		refused, err := lastRefused(part.Data, receipt.Outcome.TooOld)
+		refused, err := state.LeftOut(part.Data, receipt.Outcome.TooOld) // which the write itself spares from cluster.Version8 on
 		if err != nil {
 			return err
 		}
-		return p.offer(ctx, &state.Bestow{Values: refused})
+		return p.offer(ctx, refused)
 	})
 }
 

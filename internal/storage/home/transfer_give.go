@@ -30,6 +30,9 @@ func (s *Service) serveChanges(ctx context.Context, req *regroup.ChangesRequest)
 	if err == nil && len(leaving) > 0 {
 		page.Spared, err = r.sparedSince(ctx, leaving, req.Since, page.Index)
 	}
+	if err == nil && s.Control.Topology().Has(cluster.Version8) {
+		page.Lost, err = r.lostSince(ctx, req, leaving, page.Index)
+	}
 	return page, err
 }
 
@@ -68,6 +71,9 @@ func (r *replica) describeChanges(ctx context.Context, leaving []state.Leaving, 
 	for i, view := range outlines.Views {
 		one := regroup.Changed{ID: view.ID, First: view.First}
 		one.Aligned = state.Aligned{Name: view.Series, Erased: leaving[i].Erased, Type: uint8(view.Type), KeepFrom: view.First}
+		if r.keepsLosses() {
+			one.Aligned.Unspared = leaving[i].Unspared
+		}
 		if since != 0 {
 			one.First = max(one.First, view.UnchangedBefore)
 		}

@@ -5,11 +5,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
-	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/model/spell"
+	"github.com/shardline/shardline/internal/storage/regroup"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -39,6 +37,28 @@ func (r *replica) sparedSince(ctx context.Context, leaving []state.Leaving, sinc
 	return all, err
 }
 
+// lostSince returns the records of lost spans of some leavers at an index, but for the expired points that the pass of an
+// earlier one has brought. The first page also has those of the series that have left the index.
+func (r *replica) lostSince(ctx context.Context, req *regroup.ChangesRequest, leaving []state.Leaving, index uint64) ([]retention.Lost, error) {
+	ids := make([]uint32, len(leaving))
+	for i, one := range leaving {
+		ids[i] = one.ID
+	}
+	losses, err := r.state.LossesOf(index, ids, math.MinInt64, math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
+	for i := range losses {
+		if l := &losses[i]; req.Since != 0 && len(leaving[i].Erased) == 0 && !r.state.MayHaveGained(l, req.Since) {
+			l.Unread = nil
+		}
+	}
+	if err := r.svc.findLost(ctx, r.group, index, losses, false); err != nil || req.Index != 0 {
+		return recordsOf(losses), err
+	}
+	return append(recordsOf(losses), r.state.ForgottenLeavers(req.Before, req.After, req.Taker, req.Since)...), nil
+}
+
 // offer gives some copies the values that are later than their own.
 func (c *copies) offer(ctx context.Context, entry *state.Bestow) error {
 	if !c.svc.Control.Topology().Has(cluster.Version7) {
@@ -46,31 +66,4 @@ func (c *copies) offer(ctx context.Context, entry *state.Bestow) error {
 	}
 	entry.By, entry.Checked = state.CopyWriter(c.index), c.state.Stats().Applied
 	return c.bestow(ctx, entry)
-}
-
-// lastRefused returns the last point of each column of a part, among some of its points.
-func lastRefused(part []byte, points []uint32) (all []retention.Spared, _ error) {
-	if len(points) == 0 {
-		return nil, nil
-	}
-	var reader batch.Reader
-	reader.Reset(part)
-	for book := spell.Of(reader.Strings()); len(points) > 0 && reader.Next(); {
-		n, _ := slices.BinarySearch(points, reader.Ordinal+uint32(len(reader.T)))
-		if n == 0 {
-			continue
-		}
-		at := points[n-1] - reader.Ordinal
-		value := retention.Value{Has: true, T: reader.T[at], V: reader.V[at]}
-		if series.IsText(reader.Name) {
-			text, err := book.String(value.V)
-			if err != nil {
-				return nil, err
-			}
-			value.Text, value.V = text, spell.Code(text)
-		}
-		all = append(all, retention.Spared{Series: series.Series{Name: string(reader.Name), Device: string(reader.Device)}, Value: value})
-		points = points[n:]
-	}
-	return all, reader.Err()
 }

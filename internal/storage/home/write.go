@@ -62,6 +62,11 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		s.Host.Brace()
 	}
 	sched.Spend(s.Runtime, time.Duration(header.Points)*PointTime)
+	if header.carries() {
+		if err := r.keepLosses(ctx); err != nil {
+			return nil, err
+		}
+	}
 	way := passage{replica: r, header: header, part: part, awaited: header.awaited()}
 	defer way.end()
 	for try := 0; ; try++ {
@@ -167,6 +172,7 @@ func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []m
 	entry := lookups.Write(header.ID, hits)
 	entry.Sent, entry.Awaited, entry.Fair = header.Sent, header.awaited(), true
 	entry.By, entry.MaxSeries, entry.NoRoom = header.By, room.maxSeries, room.refused
+	entry.Carries = header.carries() && r.keepsLosses()
 	return entry
 }
 

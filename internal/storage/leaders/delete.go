@@ -165,6 +165,7 @@ func (c *Client) deleteInGroups(ctx context.Context, common DeleteRequest, times
 				before := counted[group]
 				counted[group] = now
 				total.Series, total.Points = total.Series+now.Series-before.Series, total.Points+now.Points-before.Points
+				total.Spared += now.Spared - before.Spared
 				total.Fraction = min(1, total.Fraction+max(0, now.Fraction-before.Fraction)/float64(len(requests)))
 				if progress != nil {
 					progress(total)
@@ -227,13 +228,14 @@ func (c *Client) divide(common DeleteRequest, times chart.Range, cut cluster.Cut
 
 // deleteInGroup reports the group's totals after each call.
 func (c *Client) deleteInGroup(ctx context.Context, req DeleteRequest, report func(chart.Deleted)) error {
-	for devices := 0; ; {
+	for devices, spared := 0, int64(0); ; {
 		reply, err := c.deleteSome(ctx, req)
 		if err != nil {
 			return err
 		}
-		devices += reply.Devices
-		report(chart.Deleted{Series: reply.Done.Series, Points: reply.Done.Points, Fraction: float64(devices+1) / float64(devices+1+reply.DevicesLeft)})
+		devices, spared = devices+reply.Devices, spared+reply.Spared
+		fraction := float64(devices+1) / float64(devices+1+reply.DevicesLeft)
+		report(chart.Deleted{Series: reply.Done.Series, Points: reply.Done.Points, Spared: spared, Fraction: fraction})
 		if reply.Done.Done {
 			return nil
 		}

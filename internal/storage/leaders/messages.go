@@ -86,7 +86,8 @@ type DeleteReply struct {
 	Done                 state.Deletion
 	Devices, DevicesLeft int // that this call has passed, and has not
 	Position             cluster.Position
-	Narrowed             bool // the leader has heeded DeleteRequest.Narrowing, which release 0.5.0 checks
+	Narrowed             bool  // the leader has heeded DeleteRequest.Narrowing, which release 0.5.0 checks
+	Spared               int64 // the values of those devices that a dry run would take
 }
 
 // MirrorRequest brings a standby's group all the IDs that it is to own. See state.MirrorIDs.

@@ -119,8 +119,8 @@ func (z *ClaimRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeleteReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Done.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Done")
@@ -134,6 +134,7 @@ func (z *DeleteReply) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Narrowed)
+	o = msgp.AppendInt64(o, z.Spared)
 	return
 }
 
@@ -186,6 +187,14 @@ func (z *DeleteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Spared, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -200,7 +209,7 @@ func (z *DeleteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeleteReply) Msgsize() (s int) {
-	s = 1 + z.Done.Msgsize() + msgp.IntSize + msgp.IntSize + z.Position.Msgsize() + msgp.BoolSize
+	s = 1 + z.Done.Msgsize() + msgp.IntSize + msgp.IntSize + z.Position.Msgsize() + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

@@ -75,10 +75,10 @@ func (c *Client) readSnapshot(ctx context.Context) (cluster.Cut, *cluster.Topolo
 	}
 }
 
-// Bestow logs each of an entry's values in its home group, and returns once a cut covers them. It may be repeated.
+// Bestow logs each of an entry's values and records of lost spans in its home group, and returns once a cut covers them. It may be repeated.
 // If since is not nil, a group refuses them after a bar that is later than that cut.
 func (c *Client) Bestow(ctx context.Context, entry state.Bestow, since cluster.Cut) error {
-	if len(entry.Values) == 0 {
+	if len(entry.Values)+len(entry.Lost) == 0 {
 		return nil
 	}
 	cut, t, err := c.readSnapshot(ctx)
@@ -93,12 +93,20 @@ func (c *Client) Bestow(ctx context.Context, entry state.Bestow, since cluster.C
 		g := homes.Of(v.Series.Device)
 		byGroup[g] = append(byGroup[g], v)
 	}
+	lost := divideLost(entry.Lost, t, len(cut))
 	return sched.Each(c.Runtime, len(cut), len(cut), func(g int) error {
 		req := BestowRequest{Group: cluster.GroupID(g), Modulus: ModulusOf(homes, g, len(cut)), Generation: t.Generation(), Entry: entry}
 		if since != nil {
 			req.Entry.Awaited = since[g] + 1
 		}
+		req.Entry.Lost = nil
 		for req.Entry.Values = range slices.Chunk(byGroup[g], valuesPerCall) {
+			if _, err := route.Call(ctx, c.Router, req.Group, BestowMethod, &req); err != nil {
+				return err
+			}
+		}
+		req.Entry.Values = nil
+		for req.Entry.Lost = range slices.Chunk(lost[g], valuesPerCall) {
 			if _, err := route.Call(ctx, c.Router, req.Group, BestowMethod, &req); err != nil {
 				return err
 			}

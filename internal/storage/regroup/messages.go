@@ -88,6 +88,7 @@ type Changes struct {
 	Cutoffs []retention.Rule
 	Spared  []retention.Spared // of its series; it needs cluster.Version7
 	Traces  []retention.Spared // likewise
+	Lost    []retention.Lost   // of those, and in the first page of the others that leave; it needs cluster.Version8
 }
 
 // Changed is a series, with all the points that it may have gained.

@@ -257,8 +257,8 @@ func (z ChangedRun) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint32(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletes)))
@@ -314,6 +314,14 @@ func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Traces[za0007].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Traces", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0008 := range z.Lost {
+		o, err = z.Lost[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0008)
 			return
 		}
 	}
@@ -492,6 +500,27 @@ func (z *Changes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if cap(z.Lost) >= int(zb0009) {
+			z.Lost = (z.Lost)[:zb0009]
+		} else {
+			z.Lost = make([]retention.Lost, zb0009)
+		}
+		for za0008 := range z.Lost {
+			bts, err = z.Lost[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -533,6 +562,10 @@ func (z *Changes) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0007 := range z.Traces {
 		s += z.Traces[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.Lost {
+		s += z.Lost[za0008].Msgsize()
 	}
 	return
 }

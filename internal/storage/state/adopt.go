@@ -30,7 +30,7 @@ func (e *Adopt) apply(s *State, _ []byte) *Result {
 		done.Whole = e.Step
 	}
 	s.typeFiles(e.Files, e.Integers, true)
-	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied, Adopted: true})
+	s.addPoints(e.Files, Lifetime{From: s.Applied, Added: s.Applied, Adopted: true})
 	s.markFiles(e.Files, e.By)
 	return &Result{}
 }

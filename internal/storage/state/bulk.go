@@ -78,6 +78,13 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 			}
 		}
 	}
+	if w.Carries && len(commit.Receipt.TooOld) > 0 {
+		var err error
+		if commit.Left, err = LeftOut(part, commit.Receipt.TooOld); err != nil {
+			return nil, nil
+		}
+		commit.Left.By = w.By
+	}
 	slices.Sort(commit.Integers)
 	slices.SortFunc(columns, func(a, b Column) int { return cmp.Compare(a.Series, b.Series) })
 	return columns, commit
@@ -110,7 +117,10 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 		}
 	}
 	s.typeFiles(b.Files, b.Integers, false)
-	s.addFiles(b.Files, Lifetime{From: s.Applied, Added: s.Applied})
+	if b.Left != nil {
+		s.bestow(b.Left)
+	}
+	s.addPoints(b.Files, Lifetime{From: s.Applied, Added: s.Applied})
 	s.markFiles(b.Files, b.By)
 	s.credit(b.By, points)
 	receipt := b.Receipt

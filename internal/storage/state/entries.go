@@ -73,6 +73,8 @@ type Write struct {
 	Typed bool
 	// Coded says that rows may be coded. It needs cluster.Version7.
 	Coded bool
+	// Carries says that the points were stored elsewhere, so those that are too old have expired. It needs a KeepLosses.
+	Carries bool
 }
 
 // Writer is the run of a restore that an entry's points come from. It is zero for a client's.
@@ -115,6 +117,8 @@ type Bulk struct {
 	// Integers are the series whose points in Files were written as such, ascending.
 	Integers []uint32
 	Typed    bool // as in Write
+	// Left stands for the points that were too old, if the Write Carries.
+	Left *Bestow
 }
 
 // Compact replaces files with others that hold the same unexpired points.
@@ -168,6 +172,8 @@ type Delete struct {
 	Keep    int    // how many deletes the group then remembers the progress of; zero is 65,536
 	// Barred enters the record of bars if the entry takes effect. Releases that skip it have read the Bar's former statement.
 	Barred []Barred
+	// Recorded, if not zero, is an index by which the points of the span that had expired are in the record of lost spans.
+	Recorded uint64
 }
 
 // Bar makes the parts stale that are not known to be awaited after it. A Statement follows it.
@@ -362,6 +368,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Retract)
 	case kindSpare:
 		e = new(Spare)
+	case kindKeepLosses:
+		e = new(KeepLosses)
 	case kindBestow:
 		e = new(Bestow)
 	case kindEmptied:

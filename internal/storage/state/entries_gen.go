@@ -447,8 +447,8 @@ func (z *Begin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bulk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendUint64(o, z.Checked)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
@@ -475,6 +475,15 @@ func (z *Bulk) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.Integers[za0002])
 	}
 	o = msgp.AppendBool(o, z.Typed)
+	if z.Left == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Left.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Left")
+			return
+		}
+	}
 	return
 }
 
@@ -611,6 +620,25 @@ func (z *Bulk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Left = nil
+		} else {
+			if z.Left == nil {
+				z.Left = new(Bestow)
+			}
+			bts, err = z.Left.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Left")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -630,6 +658,11 @@ func (z *Bulk) Msgsize() (s int) {
 		s += z.Files[za0001].Msgsize()
 	}
 	s += z.Receipt.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Integers) * (msgp.Uint32Size)) + msgp.BoolSize
+	if z.Left == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Left.Msgsize()
+	}
 	return
 }
 
@@ -1010,8 +1043,8 @@ func (z *Copy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -1042,6 +1075,7 @@ func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Recorded)
 	return
 }
 
@@ -1231,6 +1265,14 @@ func (z *Delete) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Recorded, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recorded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1249,6 +1291,7 @@ func (z *Delete) Msgsize() (s int) {
 	for za0003 := range z.Barred {
 		s += z.Barred[za0003].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -2599,8 +2642,8 @@ func (z Wean) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -2633,6 +2676,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Typed)
 	o = msgp.AppendBool(o, z.Coded)
+	o = msgp.AppendBool(o, z.Carries)
 	return
 }
 
@@ -2861,6 +2905,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Carries, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Carries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2879,7 +2931,7 @@ func (z *Write) Msgsize() (s int) {
 	for za0004 := range z.Strings {
 		s += msgp.StringPrefixSize + len(z.Strings[za0004])
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -57,7 +57,7 @@ func (s *State) Vacancies() (vacant []uint32, leaving int) {
 			switch known := s.manifest.dormant[r.id]; {
 			case known.file == nil || known.file.shelf == nil:
 				delete(s.manifest.dormant, r.id)
-				if r.vacant() && !s.sparings.everHas(r.id) && !s.rulesNeed(r) {
+				if r.vacant() && !s.sparings.everHas(r.id) && s.lossIsSettled(r) && !s.rulesNeed(r) {
 					vacant = append(vacant, r.id)
 				} else {
 					leaving++
@@ -101,8 +101,9 @@ func (s *State) PlanForget(ids []uint32) (*Forget, error) {
 func (f *Forget) apply(s *State, _ []byte) *Result {
 	gone := map[*record]bool{}
 	for _, id := range f.Series {
-		if r := s.index.byID(id); r != nil && r.vacant() && !s.sparings.everHas(id) && !s.rulesNeed(r) &&
+		if r := s.index.byID(id); r != nil && r.vacant() && !s.sparings.everHas(id) && s.lossIsSettled(r) && !s.rulesNeed(r) &&
 			(r.device.shelved == noSpan || f.Checked >= s.LastShelve) {
+			s.outlive(r)
 			s.sparings.remove(id)
 			gone[r] = true
 			s.dissolveRows(r.device)
@@ -110,6 +111,7 @@ func (f *Forget) apply(s *State, _ []byte) *Result {
 	}
 	if len(gone) > 0 {
 		s.index.remove(gone)
+		s.boundForgotten()
 		s.LastForget = s.Applied
 	}
 	return &Result{}

@@ -217,6 +217,7 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.forgetEras()
 	s.forgetRetypings()
 	s.forgetSparings()
+	s.forgetLosses()
 	s.forgetTraces()
 	s.forgetLeftWork()
 	s.forgetTransits()

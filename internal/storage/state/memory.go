@@ -62,11 +62,11 @@ func (s *State) PassingBytes() int64 {
 	return s.manifest.passing
 }
 
-// IndexBytes estimates the memory of the series' names and spared values, and of the runs that are not shelved.
+// IndexBytes estimates the memory of the series' names, spared values and lost spans, and of the runs that are not shelved.
 func (s *State) IndexBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.index.bytes + s.sparings.bytes + s.manifest.bytes + s.manifest.passing
+	return s.index.bytes + s.sparings.bytes + s.losses.bytes + s.manifest.bytes + s.manifest.passing
 }
 
 // TableBytes is the part of IndexBytes that is for runs.

@@ -40,6 +40,11 @@ type Replace struct {
 	// Spared has the last new points that were too old to store. Each holds on, unless its series spares a later value.
 	// It needs cluster.Version7.
 	Spared []retention.Spared
+	// These need a KeepLosses. Lost has the times of the points that were too old.
+	Lost     []retention.Lost
+	Recorded uint64 // as in Delete
+	// Unchanged says that the points take their own place, so the spans lose nothing that has expired.
+	Unchanged bool
 }
 
 // Replaced is a span of one series.
@@ -65,28 +70,30 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 	}
 	s.lastReplace = s.Applied
 	s.recordBar(e.Barred)
-	s.eraseSpans(e.Spans)
+	s.eraseSpans(e.Spans, e.Recorded, e.Unchanged)
 	if len(e.Spared) > 0 {
-		s.bestow(&Bestow{Values: e.Spared})
+		s.bestow(&Bestow{Values: e.Spared, Lost: e.Lost})
 	}
 	if e.Emptied != nil {
 		e.Emptied.apply(s, nil)
 	}
 	s.receipts.add(&Receipt{ID: e.ID, Index: s.Applied})
 	s.typeFiles(e.Files, e.Integers, false)
-	s.addFiles(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide
+	s.addPoints(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide
 	s.markFiles(e.Files, Writer{})
 	return &Result{}
 }
 
-func (s *State) eraseSpans(spans []Replaced) {
+func (s *State) eraseSpans(spans []Replaced, recorded uint64, spares bool) {
 	var eraser *eraser
 	for _, span := range spans {
 		if r := s.index.find(span.Series); r != nil {
 			if eraser == nil || eraser.first != span.First || eraser.last != span.Last {
 				eraser, s.LastDelete = s.newEraser(span.First, span.Last), s.Applied
+				eraser.spares = spares
 			}
 			s.markErasure(r, span.First, span.Last)
+			s.recordErased(r, span.First, span.Last, recorded)
 			eraser.erase(r)
 		}
 	}

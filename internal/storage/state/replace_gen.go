@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		// array header, size 3
@@ -75,6 +75,16 @@ func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0007 := range z.Lost {
+		o, err = z.Lost[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0007)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Recorded)
+	o = msgp.AppendBool(o, z.Unchanged)
 	return
 }
 
@@ -306,6 +316,43 @@ func (z *Replace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if cap(z.Lost) >= int(zb0009) {
+			z.Lost = (z.Lost)[:zb0009]
+		} else {
+			z.Lost = make([]retention.Lost, zb0009)
+		}
+		for za0007 := range z.Lost {
+			bts, err = z.Lost[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Recorded, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recorded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unchanged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unchanged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -341,6 +388,11 @@ func (z *Replace) Msgsize() (s int) {
 	for za0006 := range z.Spared {
 		s += z.Spared[za0006].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0007 := range z.Lost {
+		s += z.Lost[za0007].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -123,9 +123,11 @@ func (s *State) retain(e *Retain, mayRelax bool) *Result {
 				erasers[r.keepFrom] = s.newEraser(math.MinInt64, r.keepFrom-1)
 				erasers[r.keepFrom].spares = true
 			}
+			s.recordUnread(r)
 			erasers[r.keepFrom].erase(r)
 			r.keepFrom = open
 			s.reopen(r)
+			s.doubtValues(r)
 		}
 	}
 	s.findLatestCutoff()

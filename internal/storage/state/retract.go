@@ -45,6 +45,6 @@ func (e *Retract) apply(s *State, _ []byte) *Result {
 	if s.fencedOff(e.By) || s.regroupedSince(e.Checked) || slices.ContainsFunc(e.Spans, func(span Replaced) bool { return s.mayHaveGained(span, e.Seen) }) {
 		return &Result{Stale: true}
 	}
-	s.eraseSpans(e.Spans)
+	s.eraseSpans(e.Spans, 0, false)
 	return &Result{}
 }

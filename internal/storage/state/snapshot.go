@@ -49,6 +49,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 	header.Registry, header.Bars = s.registry.stored(), s.storedBars()
 	header.Watches = s.watches.stored()
 	s.strings.storeIn(&header)
+	header.Losses = s.losses.stored()
 	if take == nil {
 		take = func(data []byte) []byte { return data }
 		data = slices.Grow(data, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
@@ -90,7 +91,7 @@ func (s *State) Restore(index uint64, data []byte) error {
 			return fmt.Errorf("restore group %d: %w", s.group, err)
 		}
 	}
-	s.Applied, s.labeled = index, index
+	s.Applied, s.labeled, s.losses.changed = index, index, index
 	return nil
 }
 
@@ -177,6 +178,9 @@ func (s *State) decode(data []byte) error {
 	}
 	if !s.restoreSparings(header.Sparings) {
 		return errors.New("a spared value has an unknown series")
+	}
+	if !s.restoreLosses(header.Losses) {
+		return errors.New("a record of lost spans is malformed")
 	}
 	for _, d := range header.Deletions {
 		s.deletions.add(&d)

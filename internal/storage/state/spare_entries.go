@@ -15,6 +15,8 @@ const (
 type Spare struct {
 	Checked uint64
 	Found   []Found
+	// Spans says that they have their Lost, which needs a KeepLosses.
+	Spans bool
 }
 
 // Found is a series' last point before a time.
@@ -22,6 +24,7 @@ type Found struct {
 	Series uint32
 	Before int64
 	Value  retention.Value
+	Lost   retention.Lost // the points since the purge time
 }
 
 // Bestow brings spared values from elsewhere: another group, a backup or another name. A series keeps its own if that is later.
@@ -36,6 +39,8 @@ type Bestow struct {
 	Clock  int64
 	// Traces says that only the values' times count, as the series' traces. With Mirror, each loses its own unless that is later.
 	Traces bool
+	// Lost adds to the series' records of lost spans, or with Mirror replaces them. It needs a KeepLosses.
+	Lost []retention.Lost
 }
 
 func (*Spare) kind() byte  { return kindSpare }

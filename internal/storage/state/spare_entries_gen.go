@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Bestow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.By.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "By")
@@ -30,6 +30,14 @@ func (z *Bestow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Mirror)
 	o = msgp.AppendInt64(o, z.Clock)
 	o = msgp.AppendBool(o, z.Traces)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0002 := range z.Lost {
+		o, err = z.Lost[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -111,6 +119,27 @@ func (z *Bestow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if cap(z.Lost) >= int(zb0003) {
+			z.Lost = (z.Lost)[:zb0003]
+		} else {
+			z.Lost = make([]retention.Lost, zb0003)
+		}
+		for za0002 := range z.Lost {
+			bts, err = z.Lost[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -129,20 +158,28 @@ func (z *Bestow) Msgsize() (s int) {
 	for za0001 := range z.Values {
 		s += z.Values[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s += msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Lost {
+		s += z.Lost[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Found) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, z.Series)
 	o = msgp.AppendInt64(o, z.Before)
 	o, err = z.Value.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o, err = z.Lost.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lost")
 		return
 	}
 	return
@@ -181,6 +218,14 @@ func (z *Found) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Lost.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -195,28 +240,25 @@ func (z *Found) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Found) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + z.Value.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + z.Value.Msgsize() + z.Lost.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Spare) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Checked)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Found)))
 	for za0001 := range z.Found {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint32(o, z.Found[za0001].Series)
-		o = msgp.AppendInt64(o, z.Found[za0001].Before)
-		o, err = z.Found[za0001].Value.MarshalMsg(o)
+		o, err = z.Found[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Found", za0001, "Value")
+			err = msgp.WrapError(err, "Found", za0001)
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Spans)
 	return
 }
 
@@ -249,45 +291,19 @@ func (z *Spare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Found = make([]Found, zb0002)
 		}
 		for za0001 := range z.Found {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Found[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Found", za0001)
 				return
 			}
-			for zb0003 > 0 {
-				z.Found[za0001].Series, bts, err = msgp.ReadUint32Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Found", za0001, "Series")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Found[za0001].Before, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Found", za0001, "Before")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Found[za0001].Value.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Found", za0001, "Value")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Spans, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -308,7 +324,8 @@ func (z *Spare) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Spare) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Found {
-		s += 1 + msgp.Uint32Size + msgp.Int64Size + z.Found[za0001].Value.Msgsize()
+		s += z.Found[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }

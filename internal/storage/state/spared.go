@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Retention spares each series' last expired point, whose value still holds. No entry can read a slice, so that point stays
@@ -136,10 +137,14 @@ func (s *State) maySpare(r *record) bool {
 
 // mayStoreExpired reports whether the head or a live slice may have an expired point of a series, from a time on.
 func (s *State) mayStoreExpired(r *record, first int64) bool {
-	if first >= r.keepFrom {
+	return first < r.keepFrom && s.mayStoreNow(r, first, r.keepFrom-1)
+}
+
+// mayStoreNow reports whether the head or a live slice may have a point of a series in [first, last], expired or not.
+func (s *State) mayStoreNow(r *record, first, last int64) bool {
+	if first > last {
 		return false
 	}
-	last := r.keepFrom - 1
 	return r.head.Holds(first, last, 0, math.MaxUint64) || s.suspect(r, first, last, (*file).live) != nil ||
 		r.hasRun(first, last, func(run run) bool { return run.file.live() && r.shows(run, first, last, math.MaxUint64) })
 }
@@ -161,16 +166,6 @@ func (s *State) reopen(r *record) {
 	}
 }
 
-// eraseSpared reports whether a span had the series' logged value.
-func (s *State) eraseSpared(r *record, first, last int64) bool {
-	one := s.sparings.now(r.id)
-	if !one.Value.Within(first, last) {
-		return false
-	}
-	s.setSparing(r, retention.Value{}, one.PurgeFrom)
-	return true
-}
-
 func (e *Spare) apply(s *State, _ []byte) *Result {
 	if e.Checked < s.Floor { // the tombstones since may be gone
 		return &Result{Stale: true}
@@ -182,6 +177,10 @@ func (e *Spare) apply(s *State, _ []byte) *Result {
 			result.Stale = true
 			continue
 		}
+		if !e.Spans && s.keepsLosses() { // it was prepared before the record began
+			found.Lost = s.storedBounds(r, s.purgeFrom(r), found.Before-1)
+		}
+		s.setLost(r, united(s.lostNow(r), found.Lost))
 		freed.add(r, s.purgeFrom(r), found.Before)
 		s.setSparing(r, found.Value, found.Before)
 	}
@@ -222,11 +221,34 @@ func (s *State) bestow(e *Bestow) {
 		if e.Mirror {
 			s.leaveTrace(r)
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
-			purgeFrom = max(r.keepFrom, s.dueBefore(r, e.Clock))
+			purgeFrom = s.giveUpExpired(r, given.Value, s.dueBefore(r, e.Clock))
 		}
 		s.setSparing(r, given.Value, purgeFrom)
+		if s.doubtValues(r); given.Value.Has && s.keepsLosses() && !e.Mirror && !series.IsStale(r.name) {
+			s.setLost(r, s.lostNow(r).With(retention.Spans{{First: given.Value.T, Last: given.Value.T}}))
+		}
 	}
 	freed.finish()
+	s.bestowLosses(e)
+}
+
+// giveUpExpired is for a series that is to spare a value from elsewhere, or none, for all its points that have expired or are
+// before a time. It returns the purge time.
+func (s *State) giveUpExpired(r *record, value retention.Value, due int64) int64 {
+	if !s.keepsLosses() {
+		return max(r.keepFrom, due)
+	}
+	s.recordUnread(r)
+	lost := s.lostNow(r)
+	if due > r.keepFrom {
+		lost.Spans = lost.Spans.Union(s.storedBounds(r, r.keepFrom, due-1).Spans)
+		s.newEraser(r.keepFrom, due-1).erase(r)
+	}
+	if lost.Undeleted = lost.Undeleted.Within(math.MinInt64, value.T); !value.Has {
+		lost.Undeleted = nil
+	}
+	s.setLost(r, lost)
+	return r.keepFrom
 }
 
 func (e *Bestow) changes(s *State, given retention.Spared) bool {
@@ -251,4 +273,11 @@ func (s *State) Unbestowed(e *Bestow) []retention.Spared {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.DeleteFunc(slices.Clone(e.Values), func(given retention.Spared) bool { return !e.changes(s, given) })
+}
+
+// UnbestowedLosses returns those of the entry's records that would change the group's.
+func (s *State) UnbestowedLosses(e *Bestow) []retention.Lost {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.DeleteFunc(slices.Clone(e.Lost), func(given retention.Lost) bool { return !s.keepsLosses() || !s.changesLoss(given, e.Mirror) })
 }

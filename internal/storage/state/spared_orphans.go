@@ -32,6 +32,7 @@ func (s *State) dropOrphans(e *Retain, freed *freeing) {
 		}
 		if _, lasts := slices.BinarySearch(e.Forever, series.Field(r.name)); dead[r.device] && !lasts {
 			s.leaveTrace(r)
+			s.recordUnread(r)
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
 			s.setSparing(r, retention.Value{}, max(r.keepFrom, s.sparings.now(r.id).PurgeFrom))
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // A group splits by forking. At one log index its child begins as a copy of it, and each of the two erases the
@@ -90,6 +91,7 @@ func (s *State) disown(e *Split, split cluster.Split) {
 	}
 	s.closeJobs(func(uint64) bool { return true })
 	s.splitWatches()
+	s.disownLosses(func(key series.Device) bool { return s.owns(&device{key: key}) })
 	eraser := s.newEraser(math.MinInt64, math.MaxInt64)
 	for r := range s.eachSeries {
 		if !s.owns(r.device) {

@@ -42,6 +42,7 @@ type State struct {
 	entombed     []*record // the series that have tombstones
 	retypings    retypings
 	sparings     sparings
+	losses       losses
 	strings      unsealedStrings
 	bars         barRecord
 	deletions    deletions
@@ -101,7 +102,7 @@ func (s *State) reset() {
 	s.jobs, s.lasting, s.pins, s.receipts, s.rules = nil, nil, nil, receipts{}, nil
 	s.eras, s.entombed, s.bars, s.deletions = nil, nil, nil, deletions{}
 	s.deleteIDs, s.restoring, s.registry = deleteIDs{}, nil, tables{}
-	s.splits, s.origin, s.retypings, s.sparings = nil, nil, nil, sparings{}
+	s.splits, s.origin, s.retypings, s.sparings, s.losses = nil, nil, nil, sparings{}, losses{}
 	s.transfers, s.strings, s.watches = transfers{}, unsealedStrings{}, watches{}
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
@@ -163,6 +164,7 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 	}
 	labels := len(s.index.byLabel)
 	result := entry.apply(s, rest)
+	s.endOlderValues()
 	if s.LastBurial == index {
 		s.sortStrings()
 	}

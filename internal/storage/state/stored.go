@@ -65,6 +65,7 @@ type Counters struct {
 	LastReopen   uint64 `msg:",omitempty"` // the last Retain that noted that expired times may be open again
 	ReopenedTo   int64  `msg:",omitempty"` // all such times are before this
 	SparesSince  uint64 `msg:",omitempty"` // the first Retain that Spares
+	LossesSince  uint64 `msg:",omitempty"` // the KeepLosses
 }
 
 // Adoption is how far the latest restore has come.
@@ -201,6 +202,7 @@ type storedState struct {
 	Bars          []Barred          `msg:",omitempty"`
 	Sparings      []Sparing         `msg:",omitempty"` // by series, and then by index
 	Watches       *storedWatches    `msg:",omitempty"`
+	Losses        *storedLosses     `msg:",omitempty"`
 
 	Others  []storedOther   `msg:",omitempty"`
 	Shelved []storedShelved `msg:",omitempty"`

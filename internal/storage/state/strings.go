@@ -52,15 +52,15 @@ func (s *State) addSpelt(r *record, sv *sieve) {
 	s.countInHead(r, s.t)
 }
 
-// eachText goes through the columns of text of the write at hand.
-func (s *State) eachText(f func(*record, *batch.Reader)) {
+// eachColumn goes through the columns of the write at hand whose series the group has.
+func (s *State) eachColumn(f func(*record, *batch.Reader)) {
 	col, ordinal := &s.reader, uint32(0)
 	for _, st := range s.stretches {
 		var at cursor
 		col.SkipValues = true
 		col.Reset(s.columnsOf(&st))
 		for col.Ordinal = ordinal; col.Next(); {
-			if r := at.find(&s.index, &col.Column); r != nil && series.IsText(r.name) {
+			if r := at.find(&s.index, &col.Column); r != nil {
 				f(r, col)
 			}
 		}
@@ -75,7 +75,10 @@ func (s *State) keepStrings(brought *spell.Book, receipt *Receipt) {
 	if receipt.Replays+len(receipt.Conflicts)+len(receipt.TooOld)+len(receipt.NoRoom) == 0 {
 		kept.AddAll(brought.All())
 	} else {
-		s.eachText(func(r *record, col *batch.Reader) {
+		s.eachColumn(func(r *record, col *batch.Reader) {
+			if !series.IsText(r.name) {
+				return
+			}
 			points := head.Between(col.T[0], col.T[len(col.T)-1])
 			points.Reset()
 			for i, index := range points.Of(&r.head).Index {

@@ -110,7 +110,7 @@ func (r *record) buried(first, last int64, index uint64) (points []head.Point) {
 type eraser struct {
 	s           *State
 	first, last int64
-	spares      bool // it leaves the series' logged values
+	spares      bool // it leaves what the series keep of the points that are gone
 	taken       *head.Selection
 	buried      Buried     // the last, whose times the next may share
 	previous    *head.Head // that lost points
@@ -143,7 +143,7 @@ func (e *eraser) erase(r *record) []int64 {
 	if t.hiddenFile == nil {
 		t.hiddenFile = s.suspect(r, t.First, t.Last, func(f *file) bool { return f.live() && t.mayHide(f) })
 	}
-	tookSpared := !e.spares && s.eraseSpared(r, t.First, t.Last) // a transfer learns of that from the tombstone
+	tookSpared := !e.spares && s.eraseGone(r, t.First, t.Last) // a transfer learns of that from the tombstone
 	if t.hiddenFile == nil && t.Unsealed == nil && !tookSpared {
 		return nil
 	}

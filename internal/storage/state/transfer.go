@@ -133,6 +133,9 @@ func (e *Align) apply(s *State, _ []byte) *Result {
 			erasers[span].erase(r)
 			s.LastDelete = s.Applied
 		}
+		if own := s.sparings.now(r.id); a.Unspared.Has && own.Value.Within(a.Unspared.T, a.Unspared.T) {
+			s.eraseGone(r, own.Value.T, own.Value.T)
+		}
 		if a.Whole && r.kind != series.Type(a.Type) {
 			s.retype(r, series.Type(a.Type), false)
 		}
@@ -174,7 +177,7 @@ func (s *State) Unaligned(all []Aligned, uncopied bool) (some []Aligned) {
 		if uncopied && a.KeepFrom < r.keepFrom && s.followsGiver(r) {
 			a.Erased = []Erasure{allTimes}
 		}
-		if len(a.Erased) > 0 || a.Whole && r.kind != series.Type(a.Type) || s.takesCutoff(r, &a) {
+		if len(a.Erased) > 0 || a.Unspared.Has || a.Whole && r.kind != series.Type(a.Type) || s.takesCutoff(r, &a) {
 			some = append(some, a)
 		}
 	}
@@ -229,6 +232,7 @@ func (s *State) eraseStrangers(homes cluster.Homes) bool {
 		last     *device
 		stranger bool
 	)
+	s.disownLosses(func(key series.Device) bool { return homes.Of(key) == s.group })
 	for r := range s.eachSeries {
 		if r.device != last {
 			last, stranger = r.device, homes.Of(r.device.key) != s.group
@@ -288,7 +292,7 @@ func (s *State) bareChild(group cluster.GroupID, index uint64) *State {
 	child.Applied, child.Floor, child.Present, child.NestedTables = index, index, s.Present, s.NestedTables
 	child.LastBar, child.LostDeletes, child.RoundsEnded = s.LastBar, s.LostDeletes, s.RoundsEnded
 	child.Generation, child.InStep, child.transfers.placed = s.Generation, index, s.transfers.placed
-	child.SparesSince = s.SparesSince
+	child.SparesSince, child.LossesSince, child.losses.unnamed = s.SparesSince, s.LossesSince, s.losses.unnamed
 	child.SharesBars = s.SharesBars // its devices will bring their erasures
 	child.restoring = slices.Clone(s.restoring)
 	child.restoreRules(s.rules.plain(), nil)

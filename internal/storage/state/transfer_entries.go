@@ -38,6 +38,8 @@ type Aligned struct {
 	Whole    bool
 	Type     uint8
 	KeepFrom int64
+	// Unspared goes if it is the logged value. It needs cluster.Version8.
+	Unspared retention.Value
 }
 
 // Erasure is a span of time, with both its ends.

@@ -97,8 +97,8 @@ func (z *Align) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Aligned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Name.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Name")
@@ -114,6 +114,11 @@ func (z *Aligned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Whole)
 	o = msgp.AppendUint8(o, z.Type)
 	o = msgp.AppendInt64(o, z.KeepFrom)
+	o, err = z.Unspared.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Unspared")
+		return
+	}
 	return
 }
 
@@ -205,6 +210,14 @@ func (z *Aligned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Unspared.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unspared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -219,7 +232,7 @@ func (z *Aligned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Aligned) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + msgp.ArrayHeaderSize + (len(z.Erased) * (12 + msgp.Int64Size + msgp.Int64Size)) + msgp.BoolSize + msgp.Uint8Size + msgp.Int64Size
+	s = 1 + z.Name.Msgsize() + msgp.ArrayHeaderSize + (len(z.Erased) * (12 + msgp.Int64Size + msgp.Int64Size)) + msgp.BoolSize + msgp.Uint8Size + msgp.Int64Size + z.Unspared.Msgsize()
 	return
 }
 

@@ -6,12 +6,15 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 )
 
 // Leaving is a series that a round takes from the group.
 type Leaving struct {
 	ID     uint32
 	Erased []Erasure
+	// Unspared is a value that has gone, although no erasure has its time.
+	Unspared retention.Value
 }
 
 // Leavers returns the series that have the group for their home before a round and another after it, with what they have
@@ -44,9 +47,29 @@ func (s *State) Leavers(before, after cluster.Homes, to cluster.GroupID, since, 
 				one.Erased = append(one.Erased, Erasure{t.First, t.Last})
 			}
 		}
+		if since != 0 {
+			one.Erased, one.Unspared = s.unsparedSince(r, since, index, one.Erased)
+		}
 		leaving = append(leaving, one)
 	}
 	return leaving, 0, nil
+}
+
+// unsparedSince adds the time before a series' purge time to its erasures, if its logged value may have gone in (since, index].
+// That can happen with no tombstone.
+func (s *State) unsparedSince(r *record, since, index uint64, erased []Erasure) (_ []Erasure, gone retention.Value) {
+	then, now := s.sparings.at(r.id, since), s.sparings.at(r.id, index)
+	if now.Index <= since {
+		return erased, gone
+	}
+	before := min(now.PurgeFrom, s.cutoffsAt(index).of(r))
+	if before > math.MinInt64 {
+		erased = append(erased, Erasure{math.MinInt64, before - 1})
+	}
+	if then.Value.Within(before, math.MaxInt64) && then.Value != now.Value {
+		gone = then.Value
+	}
+	return erased, gone
 }
 
 // NewerRuns returns those of some runs that may have points which were written after an index.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -125,6 +126,9 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	}
 	if brought != nil {
 		s.keepStrings(brought, sv.receipt)
+	}
+	if w.Carries && len(sv.receipt.TooOld) > 0 {
+		s.spareTooOld(w.By, sv.receipt.TooOld, cmp.Or(brought, sv.spelt))
 	}
 	if s.HeadPoints > before {
 		s.markWrite(w.By)
@@ -285,6 +289,7 @@ func (s *State) define(name series.Series) *record {
 	if r == nil {
 		r = s.index.add(name)
 		s.applyRules(r)
+		s.recallLoss(r)
 	}
 	return r
 }

@@ -1,0 +1,267 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
+)
+
+// Each series has a record of the points that it has lost although nobody deleted them. It has all such points before the
+// purge time. Those between that and the cut-off are still stored, so a read finds them there, and they enter the record
+// when the purge time passes them or an entry erases them.
+
+const (
+	lossBytes = 112 // of a loss, with its share of the map
+	spanBytes = 16
+)
+
+// loss is a series' record from the entry at an index on.
+type loss struct {
+	index            uint64
+	spans, undeleted retention.Spans
+}
+
+func lossOf(index uint64, lost retention.Lost) loss {
+	if slices.Equal(lost.Spans, lost.Undeleted) {
+		lost.Undeleted = lost.Spans
+	}
+	return loss{index, lost.Spans, lost.Undeleted}
+}
+
+func (l loss) of(name series.Series) retention.Lost {
+	return retention.Lost{Series: name, Spans: l.spans, Undeleted: l.undeleted}
+}
+
+func (l loss) bytes() int64 {
+	if slices.Equal(l.spans, l.undeleted) {
+		return int64(lossBytes + spanBytes*cap(l.spans))
+	}
+	return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.undeleted)))
+}
+
+type losses struct {
+	byID      map[uint32][]loss // the present one of each series, after any earlier ones that a readable index needs
+	forgotten map[series.Series]forgottenLoss
+	unnamed   unnamedLoss
+	bytes     int64
+	changed   uint64    // no later entry has bestowed any; a restored replica may know less than the others
+	doubted   []*record // by the entry at hand: see endOlderValues
+}
+
+func (all *losses) at(id uint32, index uint64) loss {
+	for _, one := range slices.Backward(all.byID[id]) {
+		if one.index <= index {
+			return one
+		}
+	}
+	return loss{}
+}
+
+func (all *losses) add(id uint32, one loss) {
+	if all.byID == nil {
+		all.byID = map[uint32][]loss{}
+	}
+	history := all.byID[id]
+	if n := len(history); n > 0 && history[n-1].index == one.index {
+		history, all.bytes = history[:n-1], all.bytes-history[n-1].bytes()
+	}
+	all.byID[id], all.bytes = append(history, one), all.bytes+one.bytes()
+}
+
+func (all *losses) remove(id uint32) {
+	for _, one := range all.byID[id] {
+		all.bytes -= one.bytes()
+	}
+	delete(all.byID, id)
+}
+
+func (s *State) keepsLosses() bool { return s.LossesSince != 0 }
+
+// lostAt returns what the log had recorded of a series by an index.
+func (s *State) lostAt(r *record, index uint64) retention.Lost {
+	if !s.keepsLosses() {
+		return s.lostUnrecorded(r)
+	}
+	return s.losses.at(r.id, index).of(r.series())
+}
+
+func (s *State) lostNow(r *record) retention.Lost { return s.lostAt(r, math.MaxUint64) }
+
+// setLost reports whether that has changed the record.
+func (s *State) setLost(r *record, lost retention.Lost) bool {
+	if !s.keepsLosses() {
+		return false
+	}
+	if lost = bounded(lost, r.keepFrom); lost.SameTimes(s.lostNow(r)) {
+		return false
+	}
+	s.losses.add(r.id, lossOf(s.Applied, lost))
+	s.doubtValues(r)
+	return true
+}
+
+func bounded(lost retention.Lost, cutoff int64) retention.Lost {
+	lost.Spans, lost.Undeleted = lost.Spans.Bounded(cutoff), lost.Undeleted.Bounded(cutoff)
+	return lost
+}
+
+func united(lost, more retention.Lost) retention.Lost {
+	lost.Spans = lost.Spans.Union(more.Spans)
+	return lost.With(more.Undeleted)
+}
+
+// storedBounds returns a record of the points that a series stores in [first, last], as far as that takes no file.
+func (s *State) storedBounds(r *record, first, last int64) (lost retention.Lost) {
+	if first > last {
+		return lost
+	}
+	if r.head.Holds(first, last, 0, math.MaxUint64) {
+		lost = lost.With(retention.SpansOf(head.Between(first, last).Of(&r.head).T))
+	}
+	r.hasRun(first, last, func(run run) bool {
+		for from, to := range r.appendHoles(nil, run, math.MaxUint64).Around(max(first, run.First), min(last, run.Last)) {
+			if run.file.live() {
+				lost = lost.WithUnread(retention.Span{First: from, Last: to}, retention.Span{First: run.First, Last: run.Last})
+			}
+		}
+		return false
+	})
+	if own := r.device.shelved; own.meets(first, last) {
+		var shelved retention.Spans
+		for f := range s.manifest.shelvedIn(max(first, own.first), min(last, own.last)) {
+			if f.live() && f.mayHave(r, first, last) {
+				shelved = append(shelved, retention.Span{First: max(first, own.first, f.first), Last: min(last, own.last, f.last)})
+			}
+		}
+		lost.Spans = lost.Spans.Union(shelved)
+	}
+	return lost
+}
+
+// lostAtMost returns spans that have all the points which a series has lost. They may begin earlier and end later than those.
+func (s *State) lostAtMost(r *record) retention.Spans {
+	lost := s.lostNow(r).Spans
+	if from := s.purgeFrom(r); from < r.keepFrom {
+		return lost.Union(s.storedBounds(r, from, r.keepFrom-1).Spans)
+	}
+	return lost
+}
+
+// LostAtMost returns spans that have all the points which a series has lost by now. It reads no file, so they may begin earlier
+// and end later than those.
+func (s *State) LostAtMost(name series.Series) retention.Spans {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if r := s.index.find(name); r != nil {
+		return s.lostAtMost(r)
+	}
+	return s.lostUnindexed(name, s.Applied).Spans
+}
+
+// recordErased comes before an entry erases [first, last] for a user. The expired points there were lost first. The leader has
+// recorded those that had expired by an index, unless that is zero.
+func (s *State) recordErased(r *record, first, last int64, recorded uint64) {
+	from := max(first, s.purgeFrom(r))
+	if from >= r.keepFrom || !s.keepsLosses() || s.following() { // a standby's backups say what it has lost
+		return
+	}
+	if recorded != 0 && s.readable(recorded, recorded+1) && !s.overlapsAdded(r, from, r.keepFrom-1, recorded) {
+		from = max(from, s.cutoffsAt(recorded).of(r))
+	}
+	s.setLost(r, united(s.lostNow(r), retention.Lost{Spans: s.storedBounds(r, from, min(last, r.keepFrom-1)).Spans}))
+}
+
+// recordUnread comes before a series gives up its expired points, although the leader has not read them.
+func (s *State) recordUnread(r *record) {
+	if from := s.purgeFrom(r); from < r.keepFrom && s.keepsLosses() && !s.following() {
+		s.setLost(r, united(s.lostNow(r), s.storedBounds(r, from, r.keepFrom-1)))
+	}
+}
+
+// givenLoss returns the record that a series has, and the one that it gets from an entry.
+func (s *State) givenLoss(given retention.Lost, mirror bool) (r *record, own, next retention.Lost) {
+	cutoff := int64(math.MinInt64)
+	if r = s.index.find(given.Series); r != nil {
+		own, cutoff = s.lostNow(r), r.keepFrom
+	} else if known, has := s.losses.forgotten[given.Series]; has && known.Until == 0 {
+		own = known.lost()
+	} else if !s.isBrought(given.Series.Device) {
+		own.Spans = s.losses.unnamed.of(given.Series)
+	}
+	if next.Series = given.Series; !mirror {
+		next.Spans, next.Undeleted = own.Spans, own.Undeleted
+	}
+	return r, own, bounded(united(next, given), cutoff)
+}
+
+func (s *State) changesLoss(given retention.Lost, mirror bool) bool {
+	if given.Unnamed() {
+		return !s.losses.unnamed.with(given, mirror).equal(s.losses.unnamed)
+	}
+	_, own, next := s.givenLoss(given, mirror)
+	return !next.SameTimes(own)
+}
+
+func (s *State) bestowLosses(e *Bestow) {
+	if !s.keepsLosses() || len(e.Lost) == 0 {
+		return
+	}
+	s.losses.changed = s.Applied
+	for _, given := range e.Lost {
+		if given.Unnamed() {
+			s.losses.unnamed = s.losses.unnamed.with(given, e.Mirror)
+			continue
+		}
+		switch r, own, next := s.givenLoss(given, e.Mirror); {
+		case next.SameTimes(own):
+		case r == nil:
+			s.losses.keepByName(next)
+		default:
+			s.setLost(r, next)
+			for _, span := range next.Spans.Less(own.Spans).Union(own.Spans.Less(next.Spans)) {
+				if !e.By.Copies() {
+					s.mark(r.device, span.First, span.Last)
+				}
+			}
+		}
+	}
+	s.boundForgotten()
+}
+
+// disownLosses drops the records of the devices that are at home elsewhere.
+func (s *State) disownLosses(isOwn func(series.Device) bool) {
+	for id := range s.losses.byID {
+		if r := s.index.byID(id); !isOwn(r.device.key) && len(s.lostNow(r).Spans) > 0 {
+			s.losses.add(id, loss{index: s.Applied})
+		}
+	}
+	for name, known := range s.losses.forgotten {
+		if known.Until == 0 && !isOwn(name.Device) {
+			known.Until = s.Applied
+			s.losses.forgotten[name] = known
+		}
+	}
+}
+
+// forgetLosses drops the records that no readable index needs.
+func (s *State) forgetLosses() {
+	for id, history := range s.losses.byID {
+		if len(history) == 1 {
+			continue
+		}
+		s.losses.remove(id)
+		for i, one := range history {
+			if i == len(history)-1 || s.readable(one.index, history[i+1].index) {
+				s.losses.add(id, one)
+			}
+		}
+	}
+	for name, known := range s.losses.forgotten {
+		if known.Until != 0 && !s.readable(0, known.Until) {
+			s.losses.dropByName(name)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package state
+
+import (
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+//go:generate go tool msgp -file lost_entries.go -o lost_entries_gen.go -io=false -tests=false -unexported
+//msgp:vartuple KeepLosses storedLosses storedLoss forgottenLoss
+
+const kindKeepLosses byte = 77
+
+// KeepLosses begins the record of lost spans, with all that may have been lost so far. It needs cluster.Version8.
+type KeepLosses struct{}
+
+func (*KeepLosses) kind() byte { return kindKeepLosses }
+
+type storedLosses struct {
+	Indexed   []storedLoss    // by series, and then by index
+	Forgotten []forgottenLoss // by name
+	Unnamed   retention.Spans
+	Policies  [][]retention.Rule
+}
+
+// storedLoss is a series' record from the entry at Index on.
+type storedLoss struct {
+	Series           uint32
+	Index            uint64
+	Form             uint8
+	Spans, Undeleted retention.Spans
+}
+
+// The forms of a storedLoss.
+const (
+	lossInFull      uint8 = iota
+	lossUndeleted         // its Undeleted is its Spans
+	lossAsLastGiven       // both are those of the one before
+)
+
+// forgottenLoss is the record of a series that is not in the index.
+type forgottenLoss struct {
+	Series           series.Series
+	Spans, Undeleted retention.Spans
+	Until            uint64 // the entry that gave its device away, if any has
+}

@@ -1,0 +1,180 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// A series' results outlast it, so its record is kept by name when it leaves the index. Past a bound, the oldest such records
+// are folded into the unnamed one, which holds for any series that is new to the group.
+
+const (
+	// leastForgotten is how many records are kept by name, unless the index has more series.
+	leastForgotten = 16 << 10
+	forgottenBytes = 136
+	maxPolicies    = 8
+)
+
+func (f forgottenLoss) lost() retention.Lost {
+	return retention.Lost{Series: f.Series, Spans: f.Spans, Undeleted: f.Undeleted}
+}
+
+func (f forgottenLoss) bytes() int64 {
+	return int64(forgottenBytes + len(f.Series.Name) + len(f.Series.Device) + spanBytes*(len(f.Spans)+len(f.Undeleted)))
+}
+
+func (all *losses) keepByName(lost retention.Lost) {
+	all.dropByName(lost.Series)
+	if !lost.Empty() {
+		all.enterByName(forgottenLoss{Series: lost.Series, Spans: lost.Spans, Undeleted: lost.Undeleted})
+	}
+}
+
+func (all *losses) enterByName(known forgottenLoss) {
+	if all.forgotten == nil {
+		all.forgotten = map[series.Series]forgottenLoss{}
+	}
+	all.forgotten[known.Series], all.bytes = known, all.bytes+known.bytes()
+}
+
+func (all *losses) dropByName(name series.Series) {
+	if known, has := all.forgotten[name]; has {
+		all.bytes -= known.bytes()
+		delete(all.forgotten, name)
+	}
+}
+
+// lostUnindexed returns the record of a series that is not in the index.
+func (s *State) lostUnindexed(name series.Series, index uint64) retention.Lost {
+	if known, has := s.losses.forgotten[name]; has && (known.Until == 0 || index < known.Until) {
+		return known.lost()
+	}
+	return retention.Lost{Series: name, Spans: s.unnamedLoss().of(name)}
+}
+
+// isBrought reports whether a device's series may come from a move or a restore, which then brings their records too.
+func (s *State) isBrought(device series.Device) bool {
+	return s.isArriving(device) || s.isRestoring()
+}
+
+func (s *State) isRestoring() bool {
+	return slices.ContainsFunc(s.restoring, func(r Restoring) bool { return r.Open })
+}
+
+// recallLoss is for a series that enters the index.
+func (s *State) recallLoss(r *record) {
+	if !s.keepsLosses() {
+		return
+	}
+	known, has := s.losses.forgotten[r.series()]
+	s.losses.dropByName(r.series())
+	switch {
+	case has:
+		s.losses.add(r.id, lossOf(0, known.lost()))
+		if known.Until != 0 {
+			s.losses.add(r.id, loss{index: known.Until})
+		}
+		s.doubtValues(r)
+	case !s.isBrought(r.device.key):
+		if spans := s.losses.unnamed.of(r.series()); len(spans) > 0 {
+			s.losses.add(r.id, loss{spans: spans})
+		}
+	}
+}
+
+// lossIsSettled reports whether all readable indexes have one record of a series, so that it can be kept by name.
+func (s *State) lossIsSettled(r *record) bool { return len(s.losses.byID[r.id]) <= 1 }
+
+// outlive is for a series that leaves the index.
+func (s *State) outlive(r *record) {
+	if lost := s.lostNow(r); s.keepsLosses() && (len(lost.Undeleted) > 0 || !slices.Equal(lost.Spans, s.losses.unnamed.of(lost.Series))) {
+		s.losses.keepByName(lost)
+	}
+	s.losses.remove(r.id)
+}
+
+// boundForgotten leaves an eighth of the room free, so that it seldom sorts.
+func (s *State) boundForgotten() {
+	all, most := &s.losses, max(leastForgotten, len(s.index.series))
+	if len(all.forgotten) <= most || s.Round != 0 || s.isRestoring() { // whose series may be yet to come
+		return
+	}
+	oldestFirst := slices.SortedFunc(maps.Values(all.forgotten), func(a, b forgottenLoss) int {
+		endOfA, _ := a.Spans.End()
+		endOfB, _ := b.Spans.End()
+		return cmp.Or(cmp.Compare(endOfA, endOfB), series.Compare(a.Series, b.Series))
+	})
+	var folded retention.Spans
+	for _, known := range oldestFirst[:len(oldestFirst)-most+most/8] {
+		folded = append(folded, known.Spans...)
+		all.dropByName(known.Series)
+	}
+	all.unnamed = all.unnamed.with(retention.Lost{Spans: folded}, false)
+}
+
+// unnamedLoss is what a series may have lost of which the group knows nothing. It never changes in place.
+type unnamedLoss struct {
+	spans    retention.Spans
+	policies []retention.Policy // by each, the time before the series' cut-off
+}
+
+func (u unnamedLoss) of(name series.Series) retention.Spans {
+	spans := u.spans
+	for _, p := range u.policies {
+		spans = spans.Union(retention.Before(p.OpenFrom(p.Place(name, 0))))
+	}
+	return spans
+}
+
+func (u unnamedLoss) list() (all []retention.Lost) {
+	if len(u.spans) > 0 {
+		all = append(all, retention.Lost{Spans: u.spans})
+	}
+	for _, p := range u.policies {
+		all = append(all, retention.Lost{Rules: p.Rules()})
+	}
+	return all
+}
+
+// with takes a mirror's word only for the spans.
+func (u unnamedLoss) with(given retention.Lost, mirror bool) unnamedLoss {
+	if mirror && len(given.Rules) == 0 {
+		u.spans = nil
+	}
+	if len(given.Rules) > 0 {
+		u = u.withPolicy(retention.NewPolicy(given.Rules, nil))
+	}
+	u.spans = u.spans.Union(given.Spans).Bounded(math.MaxInt64)
+	return u
+}
+
+func (u unnamedLoss) withPolicy(p retention.Policy) unnamedLoss {
+	at := slices.IndexFunc(u.policies, func(own retention.Policy) bool { return len(own) == len(p) && own.Common(p) == len(p) })
+	switch {
+	case at >= 0:
+		later := u.policies[at].Rules()
+		for i := range later {
+			later[i].KeepFrom, later[i].ClosedNanos = max(later[i].OpenFrom(), p.OpenFrom(i)), 0
+		}
+		u.policies = slices.Clone(u.policies)
+		u.policies[at] = retention.NewPolicy(later, p)
+	case len(u.policies) < maxPolicies:
+		u.policies = append(slices.Clip(u.policies), p)
+	default:
+		for i := range p {
+			u.spans = u.spans.Union(retention.Before(p.OpenFrom(i)))
+		}
+	}
+	return u
+}
+
+func (u unnamedLoss) equal(other unnamedLoss) bool {
+	return slices.Equal(u.spans, other.spans) && slices.EqualFunc(u.policies, other.policies, func(a, b retention.Policy) bool {
+		return slices.EqualFunc(a.Rules(), b.Rules(), func(x, y Rule) bool { return x.OpenFrom() == y.OpenFrom() })
+	})
+}

@@ -1,0 +1,69 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+func (all *losses) stored() *storedLosses {
+	if len(all.byID)+len(all.forgotten)+len(all.unnamed.spans)+len(all.unnamed.policies) == 0 {
+		return nil
+	}
+	stored := &storedLosses{Unnamed: all.unnamed.spans}
+	var previous loss
+	for _, id := range slices.Sorted(maps.Keys(all.byID)) {
+		for _, one := range all.byID[id] {
+			next := storedLoss{Series: id, Index: one.index}
+			switch {
+			case slices.Equal(one.spans, previous.spans) && slices.Equal(one.undeleted, previous.undeleted):
+				next.Form = lossAsLastGiven
+			case slices.Equal(one.spans, one.undeleted):
+				next.Form, next.Spans = lossUndeleted, one.spans
+			default:
+				next.Form, next.Spans, next.Undeleted = lossInFull, one.spans, one.undeleted
+			}
+			stored.Indexed, previous = append(stored.Indexed, next), one
+		}
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(all.forgotten), series.Compare) {
+		stored.Forgotten = append(stored.Forgotten, all.forgotten[name])
+	}
+	for _, p := range all.unnamed.policies {
+		stored.Policies = append(stored.Policies, p.Rules())
+	}
+	return stored
+}
+
+// restoreLosses reports whether the stored ones are sound.
+func (s *State) restoreLosses(stored *storedLosses) bool {
+	if stored == nil {
+		return true
+	}
+	var one loss
+	for _, next := range stored.Indexed {
+		switch next.Form {
+		case lossInFull:
+			one.spans, one.undeleted = next.Spans, next.Undeleted
+		case lossUndeleted:
+			one.spans, one.undeleted = next.Spans, next.Spans
+		}
+		if one.index = next.Index; next.Form > lossAsLastGiven || s.index.byID(next.Series) == nil || !one.spans.Sound() || !one.undeleted.Sound() {
+			return false
+		}
+		s.losses.add(next.Series, one)
+	}
+	for _, known := range stored.Forgotten {
+		if !known.Spans.Sound() || !known.Undeleted.Sound() {
+			return false
+		}
+		s.losses.enterByName(known)
+	}
+	s.losses.unnamed.spans = stored.Unnamed
+	for _, rules := range stored.Policies {
+		s.losses.unnamed.policies = append(s.losses.unnamed.policies, retention.NewPolicy(rules, nil))
+	}
+	return stored.Unnamed.Sound()
+}

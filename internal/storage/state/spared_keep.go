@@ -1,0 +1,166 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/spell"
+)
+
+// The value that holds is the one that would hold had nothing expired, or none if that point is gone for good. From the
+// KeepLosses on, all entries keep that by these steps:
+//
+//   - addPoints leaves no file's point behind the purge time, and no write can land there.
+//   - Points that come too old from a restore, a move, a rename or a replacement are bestowed, as if they had expired here.
+//   - eraseGone takes a span from the logged value and from the undeleted lost points alike.
+//   - endOlderValues, after any entry, ends the values that a lost point would have ended.
+
+// addPoints adds files of new points. Where the purge time has passed some of them while they were built, it goes back.
+func (s *State) addPoints(files []manifest.Built, life Lifetime) {
+	for _, built := range files {
+		for i := 0; i < len(built.Runs) && s.keepsLosses(); i++ {
+			for id := range built.Runs[i].EachSeries {
+				s.unpurge(s.index.byID(id), built.Runs[i].First)
+			}
+		}
+	}
+	s.addFiles(files, life)
+}
+
+// unpurge takes a series' purge time back. Only some of the old points after that may be left, so it hides them all.
+func (s *State) unpurge(r *record, from int64) {
+	if from < r.keepFrom {
+		s.doubtValues(r)
+	}
+	if before := s.purgeFrom(r); from < before {
+		eraser := s.newEraser(from, before-1)
+		eraser.spares = true
+		eraser.erase(r)
+		s.setSparing(r, s.sparings.now(r.id).Value, from)
+	}
+}
+
+// eraseGone erases a span from what a series keeps of the points that are gone, and reports whether that had any.
+func (s *State) eraseGone(r *record, first, last int64) (took bool) {
+	if one := s.sparings.now(r.id); one.Value.Within(first, last) {
+		s.setSparing(r, retention.Value{}, one.PurgeFrom)
+		took = true
+	}
+	if lost := s.losses.at(r.id, math.MaxUint64).of(r.series()); lost.Undeleted.Meets(first, last) {
+		lost.Undeleted = lost.Undeleted.Without(first, last)
+		took = s.setLost(r, lost) || took
+	}
+	return took
+}
+
+// doubtValues has endOlderValues look at a series' field.
+func (s *State) doubtValues(r *record) {
+	if all := &s.losses; s.keepsLosses() && (len(all.doubted) == 0 || all.doubted[len(all.doubted)-1] != r) {
+		all.doubted = append(all.doubted, r)
+	}
+}
+
+// endOlderValues spares a stale marker in the place of a field's last lost point, if that has left no value, and an earlier one
+// could hold past it. A standby's backups bring their own.
+func (s *State) endOlderValues() {
+	doubted := s.losses.doubted
+	for i := 0; i < len(doubted) && !s.following(); i++ {
+		name := doubted[i].series().Numbers()
+		var kinds []*record
+		for _, one := range [...]series.Series{name, name.Text(), name.Stale()} {
+			if r := s.index.find(one); r != nil {
+				kinds = append(kinds, r)
+			}
+		}
+		if end, ends := s.lastGone(kinds); ends && slices.ContainsFunc(kinds, func(r *record) bool { return s.mayHoldPast(r, end) }) {
+			markers := s.define(name.Stale())
+			if marker, own := (retention.Value{Has: true, T: end}), s.sparings.now(markers.id); marker.Outlasts(own.Value) {
+				s.setSparing(markers, marker, own.PurgeFrom)
+			}
+		}
+	}
+	s.losses.doubted = nil
+}
+
+// lastGone returns the time up to which a field has lost points that have left no value, unless a later one has.
+func (s *State) lastGone(kinds []*record) (end int64, ends bool) {
+	for _, r := range kinds {
+		undeleted := s.lostNow(r).Undeleted
+		last, has := undeleted.End()
+		if !has || s.sparings.now(r.id).Value.Within(last, math.MaxInt64) {
+			continue
+		}
+		// It may have got those points again, once its cut-off had gone back.
+		if from := max(undeleted[len(undeleted)-1].First, r.keepFrom); !s.mayStoreNow(r, from, last) && (!ends || last > end) {
+			end, ends = last, true
+		}
+	}
+	return end, ends && (end == math.MaxInt64 || !slices.ContainsFunc(kinds, func(r *record) bool {
+		return s.sparings.now(r.id).Value.Within(end+1, math.MaxInt64) && r.keepFrom > end
+	}))
+}
+
+// mayHoldPast reports whether a series has a value from before a time, or could be given one.
+func (s *State) mayHoldPast(r *record, t int64) bool {
+	if series.IsStale(r.name) || t == math.MinInt64 {
+		return false
+	}
+	return s.sparings.now(r.id).Value.Within(math.MinInt64, t-1) || s.mayStoreNow(r, s.purgeFrom(r), t-1) ||
+		r.keepFrom < t && s.mayLive(r.device, everyFile)
+}
+
+// LeftOut returns what stands for those of a part's points that were too old: the last of each column, and all their times.
+func LeftOut(part []byte, tooOld []uint32) (*Bestow, error) {
+	left := new(Bestow)
+	if len(tooOld) == 0 {
+		return left, nil
+	}
+	var reader batch.Reader
+	reader.Reset(part)
+	for book := spell.Of(reader.Strings()); len(tooOld) > 0 && reader.Next(); {
+		n, _ := slices.BinarySearch(tooOld, reader.Ordinal+uint32(len(reader.T)))
+		name := series.Series{Name: string(reader.Name), Device: string(reader.Device)}
+		if err := left.leaveOut(name, reader.T[:n], reader.V, book); err != nil {
+			return nil, err
+		}
+		tooOld = tooOld[n:]
+	}
+	return left, reader.Err()
+}
+
+// leaveOut adds the first points of a column. Of several at one time, the first counts.
+func (e *Bestow) leaveOut(name series.Series, t []int64, v []float64, book *spell.Book) (err error) {
+	if len(t) == 0 {
+		return nil
+	}
+	at, _ := slices.BinarySearch(t, t[len(t)-1])
+	value := retention.Value{Has: true, T: t[at], V: v[at]}
+	if series.IsText(name.Name) {
+		if value.Text, err = book.String(value.V); err != nil {
+			return err
+		}
+		value.V = spell.Code(value.Text)
+	}
+	e.Values = append(e.Values, retention.Spared{Series: name, Value: value})
+	e.Lost = append(e.Lost, retention.Lost{Series: name}.With(retention.SpansOf(t)))
+	return nil
+}
+
+// spareTooOld bestows those points of the write at hand. book has its long strings, and may be nil.
+func (s *State) spareTooOld(by Writer, tooOld []uint32, book *spell.Book) {
+	if book == nil {
+		book = new(spell.Book)
+	}
+	left := &Bestow{By: by}
+	s.eachColumn(func(r *record, col *batch.Reader) {
+		from, _ := slices.BinarySearch(tooOld, col.Ordinal)
+		if to, _ := slices.BinarySearch(tooOld, col.Ordinal+uint32(len(col.T))); from < to {
+			_ = left.leaveOut(r.series(), col.T[:to-from], col.AppendValues(nil), book) // a part has the strings of its points
+		}
+	})
+	s.bestow(left)
+}
