@@ -24,10 +24,13 @@ type SparedMove struct {
 	Ahead bool `json:"ahead,omitempty"`
 }
 
-// Spared is the series and the time of such a value.
+// Spared is such a value.
 type Spared struct {
 	Series
 	T int64 `json:"t"`
+	// A stale marker has neither of these, nor has an answer of release 0.7.0.
+	V    *float64 `json:"v"`
+	Text *string  `json:"text"`
 }
 
 type sparedAnswer struct {

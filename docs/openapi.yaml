@@ -427,7 +427,7 @@ paths:
                 name: {type: string}
                 labels: {type: object, additionalProperties: {type: string}, description: An empty value removes the label.}
                 due_by: {type: integer, format: int64, description: Also take the values that will be spared once the cut-offs count back from this time.}
-                dry_run: {type: boolean, description: Only list the values' series and times.}
+                dry_run: {type: boolean, description: Only list the values.}
                 ahead: {type: boolean, description: "Move none, and only tell rules which windows of the new series are final. It comes before a step's points."}
       responses:
         "200":
@@ -439,7 +439,7 @@ paths:
                 required: [values]
                 properties:
                   values: {type: integer}
-                  spared: {type: array, items: {type: object}, description: "In a dry run, each value's name, labels, type and t."}
+                  spared: {type: array, items: {type: object}, description: "In a dry run, each value's name, labels, type, t, and v or text."}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/fields:
     post:

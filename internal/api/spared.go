@@ -26,12 +26,14 @@ type moveSparedJSON struct {
 	Ahead   bool                `json:"ahead"`
 }
 
-// sparedJSON says where a spared value lies.
+// sparedJSON is a spared value.
 type sparedJSON struct {
 	Name   string            `json:"name"`
 	Labels map[string]string `json:"labels"`
 	Type   string            `json:"type,omitempty"`
 	T      int64             `json:"t"`
+	V      *float64          `json:"v,omitempty"`
+	Text   *string           `json:"text,omitempty"`
 }
 
 func (in *moveSparedJSON) parse(now time.Time) (*leaders.SparedRequest, error) {
@@ -91,9 +93,11 @@ func (s *server) listSpared(w *response, r *http.Request, pick *leaders.SparedRe
 	for i, v := range values {
 		list[i] = sparedJSON{Name: series.Field(v.Series.Name), Labels: maps.Collect(series.Labels(v.Series.Device)), T: v.Value.T}
 		if series.IsText(v.Series.Name) {
-			list[i].Type = "text"
+			list[i].Type, list[i].Text = "text", &v.Value.Text
 		} else if series.IsStale(v.Series.Name) {
 			list[i].Type = "stale"
+		} else {
+			list[i].V = &v.Value.V
 		}
 	}
 	w.json(http.StatusOK, map[string]any{"values": len(list), "spared": list})

@@ -155,3 +155,59 @@ func TestANewNameGetsTheHoldAndUnitOfTheOld(t *testing.T) {
 		t.Fatalf("the answers were\n%s\nand are\n%s", want, got)
 	}
 }
+
+// Each case is tried while all its points are kept, and again once those that are over 50 hours old have expired.
+func TestExpiryLetsNoRefusedRenameThrough(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	type sample struct {
+		value string
+		hours int
+	}
+	cases := []struct {
+		from, to []sample
+		says     string
+	}{
+		{[]sample{{"1", 100}}, []sample{{"2", 100}}, "another value"},
+		{[]sample{{`"RUN"`, 100}}, []sample{{`"STOP"`, 100}}, "another value"},
+		{[]sample{{"0", 100}}, []sample{{"-0.0", 100}}, "another value"},
+		{[]sample{{"1", 100}, {"1", 10}}, []sample{{"2", 70}}, "--merge"},
+		{[]sample{{"1", 100}, {"1", 10}}, []sample{{`"Bad"`, 70}}, "--merge"},
+		{[]sample{{"1", 100}}, []sample{{"1", 100}}, "add --yes"},
+		{[]sample{{"1", 100}}, []sample{{"2", 70}, {"3", 10}}, "add --yes"},
+		{[]sample{{"1", 70}, {"3", 10}}, []sample{{"2", 100}}, "add --yes"},
+	}
+	for i, c := range cases {
+		for site, samples := range map[string][]sample{"from": c.from, "to": c.to, "kept": c.to} {
+			s.write(fmt.Sprintf("m,site=%s,case=%d power=1 %d", site, i, now.UnixNano()))
+			for _, p := range samples {
+				s.write(fmt.Sprintf("m,site=%s,case=%d x=%s %d", site, i, p.value, now.Add(-time.Duration(p.hours)*time.Hour).UnixNano()))
+			}
+		}
+	}
+	try := func(pairs ...[2]string) {
+		for _, pair := range pairs {
+			for i, c := range cases {
+				s.fails(c.says, "admin", "rename", fmt.Sprintf(`x{site=%q,case="%d"}`, pair[0], i), "--label", "site="+pair[1])
+			}
+		}
+	}
+	try([2]string{"from", "to"})
+	s.shardline("admin", "retention", "--keep", "forever", "--match", `{site="kept"}`)
+	s.shardline("admin", "retention", "--keep", "50h", "--yes")
+	try([2]string{"from", "to"}, [2]string{"from", "kept"})
+}
+
+func TestEndingAHoldOfForeverCountsItsSparedValues(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	s.write(fmt.Sprintf("m,turbine=T1 rated=1 %[1]d\nm,turbine=T2 rated=2 %[1]d", now.Add(-100*time.Hour).UnixNano()))
+	for _, field := range []string{"rated", "unused"} {
+		s.shardline("field", "set", field, "--hold", "forever")
+	}
+	s.shardline("admin", "retention", "--keep", "50h", "--yes")
+	s.shardline("admin", "retention", "--keep", "forever")
+	s.fails("has spared 2", "field", "unset", "rated", "--hold")
+	s.shardline("field", "unset", "unused", "--hold")
+	s.shardline("field", "unset", "rated", "--hold", "--yes")
+}

@@ -2,18 +2,25 @@ package node
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
 // ChangeFields stores holds and units, and returns the fields that it was asked to change.
 func (n *Node) ChangeFields(ctx context.Context, req admin.FieldChanges) (*admin.Fields, error) {
+	stake, err := n.readStake(ctx, req)
+	if err != nil {
+		return nil, err
+	}
 	var changed []cluster.Field
-	err := n.Control.Decide(ctx, func(t *cluster.Topology) (err error) {
-		changed, err = changedFields(t, req)
+	err = n.Control.Decide(ctx, func(t *cluster.Topology) (err error) {
+		changed, err = changedFields(t, req, stake)
 		if err != nil {
 			return err
 		}
@@ -32,12 +39,54 @@ func (n *Node) ChangeFields(ctx context.Context, req admin.FieldChanges) (*admin
 	return admin.FieldsOf(changed), nil
 }
 
+// stake is what the end of a hold of forever may destroy.
+type stake struct {
+	expires bool           // more values may be spared at any time
+	values  map[string]int // that are spared, by field
+}
+
+func expiresPoints(t *cluster.Topology) bool {
+	return slices.ContainsFunc(slices.Concat(t.Retention, t.Suspended), func(r cluster.RetentionRule) bool { return r.KeepNanos > 0 })
+}
+
+// readStake counts the values of the fields whose hold of forever a request ends unconfirmed.
+func (n *Node) readStake(ctx context.Context, req admin.FieldChanges) (*stake, error) {
+	if req.Yes {
+		return new(stake), nil
+	}
+	if _, err := n.Control.ReadCut(ctx); err != nil {
+		return nil, err
+	}
+	t := n.Control.Topology()
+	s := &stake{expires: expiresPoints(t), values: map[string]int{}}
+	pick := leaders.SparedRequest{First: math.MinInt64, Last: math.MaxInt64}
+	for _, change := range req.Fields {
+		old := t.Metadata.Field(change.Name)
+		if field, err := changedField(old, change); err == nil && endsForever(old, field) {
+			pick.Selectors = append(pick.Selectors, "{__name__="+series.Quote(field.Name)+"}")
+		}
+	}
+	if len(pick.Selectors) == 0 {
+		return s, nil
+	}
+	values, err := n.Leaders.ListSpared(ctx, pick)
+	for _, v := range values {
+		if !series.IsStale(v.Series.Name) {
+			s.values[series.Field(v.Series.Name)]++
+		}
+	}
+	return s, err
+}
+
+func endsForever(old, next cluster.Field) bool {
+	return old.Hold == cluster.HoldForever && next.Hold != cluster.HoldForever
+}
+
 // changedFields returns the fields that a request names, as it would leave them.
-func changedFields(t *cluster.Topology, req admin.FieldChanges) ([]cluster.Field, error) {
+func changedFields(t *cluster.Topology, req admin.FieldChanges, at *stake) ([]cluster.Field, error) {
 	if len(req.Fields) == 0 {
 		return nil, cluster.Errorf(cluster.BadRequest, "fields: name at least one")
 	}
-	expires := slices.ContainsFunc(slices.Concat(t.Retention, t.Suspended), func(r cluster.RetentionRule) bool { return r.KeepNanos > 0 })
 	var fields []cluster.Field
 	named := map[string]bool{}
 	for _, change := range req.Fields {
@@ -48,10 +97,10 @@ func changedFields(t *cluster.Topology, req admin.FieldChanges) ([]cluster.Field
 			return nil, err
 		case named[field.Name]:
 			return nil, cluster.Errorf(cluster.BadRequest, "fields: %.100q is named twice", field.Name)
-		case old.Hold == cluster.HoldForever && field.Hold != cluster.HoldForever && expires && !req.Yes:
+		case endsForever(old, field) && !req.Yes && (at.values[field.Name] > 0 || at.expires || expiresPoints(t)):
 			return nil, cluster.Errorf(cluster.BadRequest, "hold: %.100q holds forever, so retention spares the last value of each "+
-				"of its series. With any other hold, such a value is deleted for good once all points of its device have expired. "+
-				`Nothing was changed: confirm with --yes, or with "yes": true in a request`, field.Name)
+				"of its series, and has spared %d. With any other hold, such a value is deleted for good once all points of its device have expired. "+
+				`Nothing was changed: confirm with --yes, or with "yes": true in a request`, field.Name, at.values[field.Name])
 		}
 		fields, named[field.Name] = append(fields, field), true
 	}

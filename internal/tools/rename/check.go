@@ -1,8 +1,8 @@
 package rename
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -96,16 +96,27 @@ func (c *Change) compare(ctx context.Context, cluster *client.Client, m *Move, f
 		if has, err = present.seek(t); err == nil && has.t != math.MaxInt64 {
 			gets, err = old.seek(has.t)
 		}
+		if m.spared != nil && m.spared.Last == has.t && gets.t != has.t {
+			gets = *cmp.Or(m.spared.value, &has)
+		}
 		switch t = has.t; {
 		case err != nil || t == math.MaxInt64:
 			return err
 		case gets.t == t && gets != has:
-			return fmt.Errorf("%s already has another value at %s: delete the points that are wrong from it, or from %s", m.To, client.At(time.Unix(0, t)), m.From)
+			return m.conflictAt(t)
 		case gets.t != t && !c.Merge:
-			return fmt.Errorf("%s already has other %s among the points of %s, the first at %s: pass --merge if they are one history",
-				m.To, kindNames[m.To.Type], m.From, client.At(time.Unix(0, t)))
+			return m.mingledAt(t)
 		}
 	}
+}
+
+func (m *Move) conflictAt(t int64) error {
+	return fmt.Errorf("%s already has another value at %s: delete the points that are wrong from it, or from %s", m.To, client.At(time.Unix(0, t)), m.From)
+}
+
+func (m *Move) mingledAt(t int64) error {
+	return fmt.Errorf("%s already has other %s among the points of %s, such as at %s: pass --merge if they are one history",
+		m.To, kindNames[m.To.Type], m.From, client.At(time.Unix(0, t)))
 }
 
 var kindNames = map[client.Type]string{"": "numbers", client.Text: "text", client.Stale: "stale markers"}
@@ -129,7 +140,7 @@ func (c *cursor) seek(t int64) (p point, err error) {
 		if c.at < len(c.row.T) {
 			continue
 		}
-		if c.row, err = c.from.Next(); errors.Is(err, io.EOF) {
+		if c.row, err = c.from.Next(); err == io.EOF { // a wrapped one is a broken connection
 			c.row = client.Points{T: []int64{math.MaxInt64}, V: []float64{0}}
 		} else if err != nil {
 			return p, err

@@ -99,7 +99,7 @@ func (c *Change) listSpared(ctx context.Context, in *client.Client) (moves []*Mo
 		return nil, err
 	}
 	for _, v := range values {
-		moves, err = c.appendMove(moves, &Move{From: v.Series, First: v.T, Last: v.T})
+		moves, err = c.appendMove(moves, moveOfSpared(v))
 		if err != nil {
 			return nil, err
 		}
@@ -150,22 +150,13 @@ func stayingSpared(ctx context.Context, in *client.Client, devices []series.Devi
 	for _, m := range moving {
 		moves[keyOf(m.From)] = true
 	}
-	for some := range slices.Chunk(devices, stepSeries) {
-		pick := client.SparedMove{Selectors: []string{anySeries}}
-		for _, device := range some {
-			pick.Devices = append(pick.Devices, maps.Collect(series.Labels(device)))
-		}
-		values, err := in.ListSpared(ctx, pick)
-		if err != nil {
-			return nil, err
-		}
-		for _, v := range values {
-			if !moves[keyOf(v.Series)] {
-				staying = append(staying, &Move{From: v.Series, To: v.Series})
-			}
+	values, err := sparedOn(ctx, in, devices)
+	for _, v := range values {
+		if !moves[keyOf(v.Series)] {
+			staying = append(staying, &Move{From: v.Series, To: v.Series})
 		}
 	}
-	return staying, nil
+	return staying, err
 }
 
 // countPoints counts those of all fields of a series' device.

@@ -2,7 +2,6 @@ package rename
 
 import (
 	"context"
-	"errors"
 	"io"
 	"slices"
 
@@ -32,7 +31,7 @@ func eachMarkersExtent(ctx context.Context, cluster *client.Client, scope client
 	var moves []*Move
 	for {
 		row, err := in.Next()
-		if errors.Is(err, io.EOF) {
+		if err == io.EOF { // a wrapped one is a broken connection
 			break
 		} else if err != nil {
 			return err

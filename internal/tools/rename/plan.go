@@ -43,6 +43,9 @@ type Move struct {
 	First, Last int64
 	Points      int64
 
+	value  *point // of a Move that stands for a spared value, if the cluster tells it
+	spared *Move  // in a span to compare, the one that stands for its old series' value
+
 	keep int64 // the age at which points expire under both names, or zero
 	due  bool  // all its points have that age
 	// If it has been copied, the new series may have its points up to copiedTo.
@@ -78,10 +81,14 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (*Plan, error
 	if err := cmp.Or(checkDistinct(all), c.checkFields(all)); err != nil {
 		return nil, err
 	}
-	for some := range slices.Chunk(c.spansToCompare(moves, spared), stepSeries) {
+	spans := withSpared(c.spansToCompare(moves, spared), spared)
+	for some := range slices.Chunk(spans, stepSeries) {
 		if err := c.checkTargets(ctx, cluster, some); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.checkExpired(ctx, cluster, spans, spared); err != nil {
+		return nil, err
 	}
 	if err := c.checkSpared(ctx, cluster, moves, spared); err != nil {
 		return nil, err
