@@ -91,6 +91,9 @@ func (a *attempt) run(ctx context.Context) error {
 	for _, rule := range retention.Resumed(t.Suspended, t.Retention) {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}
+	for _, r := range t.Renames {
+		c.Renames = append(c.Renames, archive.Rename(r))
+	}
 	a.begin("uploading")
 	u := &uploads{attempt: a, cut: cut, generation: t.Generation(), version: t.InUse(), taken: c.Taken, entries: c.Groups, stored: map[stored]bool{}}
 	if err := u.run(ctx); err != nil {
@@ -104,15 +107,20 @@ func (s *Service) readSnapshot(ctx context.Context) (cluster.Cut, *cluster.Topol
 	return cutWithItsRestore(s.Control.Topology, func() (cluster.Cut, error) { return s.Control.ReadCut(ctx) })
 }
 
-// cutWithItsRestore returns a cut, and a topology that has its generation and says whether a restore was unfinished at that cut.
+// cutWithItsRestore returns a cut, and a topology that has its generation and says whether a restore or a rename was unfinished at that cut.
 func cutWithItsRestore(topology func() *cluster.Topology, read func() (cluster.Cut, error)) (cluster.Cut, *cluster.Topology, error) {
 	for {
 		before := topology()
 		cut, err := read()
-		if t := topology(); err != nil || t.ReadsAs(before) {
+		if t := topology(); err != nil || t.ReadsAs(before) && renamesAlike(before, t) {
 			return cut, t, err
 		}
 	}
+}
+
+// renamesAlike is false if a rename may have ended between two topologies.
+func renamesAlike(a, b *cluster.Topology) bool {
+	return slices.Equal(a.Renames, b.Renames) && (len(b.Renames) > 0 || a.StepClock == b.StepClock)
 }
 
 // claimStore returns once the cluster owns the store, and all nodes can use it.

@@ -38,6 +38,9 @@ func (a *action) restore(ctx context.Context) error {
 		if err := a.checkVersion(ctx, c, &steps); err != nil {
 			return err
 		}
+		for _, r := range c.Renames {
+			a.note("The backup was made during a rename, so some of its points may be under both names: %.1000s", r.Command)
+		}
 		if len(steps.Selectors) == 0 {
 			return a.restoreAll(ctx, c, steps, epoch)
 		}
@@ -226,7 +229,9 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Backup, puts []*re
 			if err := retention.Restore(t, c.ID, c.Rules()); err != nil { // the last check, since rules can be set until now
 				return err
 			}
-			t.Metadata = told.Metadata
+			if t.Metadata = told.Metadata; t.Has(cluster.Version7) {
+				t.Renames = c.UnfinishedRenames()
+			}
 			t.Restore, t.LeftBehind = cluster.Restore{Backup: c.ID, Run: t.Version, Unfinished: true}, ""
 			t.SliceNanos = slice
 		}

@@ -56,7 +56,7 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 	if slices.ContainsFunc(b.Groups, func(g archive.Group) bool { return g.HoldsExpiry }) {
 		goal.Clock = cluster.HeldClock
 	}
-	return f.attempt(ctx, a, sb, b.Mark(), b.Told(), func(round *cluster.Round) matchRequest {
+	return f.attempt(ctx, a, sb, beside{b.Mark(), b.Told(), b.UnfinishedRenames()}, func(round *cluster.Round) matchRequest {
 		if round.Goal.Backup != b.ID {
 			round.Goal, round.Strayed = goal, round.Goal.Backup != ""
 		}
@@ -66,7 +66,7 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 
 // retreat undoes an unfinished round. It needs no store.
 func (f *follower) retreat(ctx context.Context, a *action, sb *cluster.Standby) error {
-	return f.attempt(ctx, a, sb, sb.LastShown(), sb.Round.Metadata, func(round *cluster.Round) matchRequest {
+	return f.attempt(ctx, a, sb, beside{sb.LastShown(), sb.Round.Metadata, f.Control.Topology().Renames}, func(round *cluster.Round) matchRequest {
 		round.Goal, round.Strayed = sb.Shown, true
 		want := side{Edition: round.Goal, Cut: round.Cut, Generation: round.Generation}
 		want.Edition.Backup = ""
@@ -74,10 +74,15 @@ func (f *follower) retreat(ctx context.Context, a *action, sb *cluster.Standby) 
 	})
 }
 
-// attempt tries to finish a round, which it begins if there is none. aim sets its goal, which has that mark and that metadata.
-func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, mark cluster.BackupMark, told *cluster.Metadata,
-	aim func(*cluster.Round) matchRequest,
-) error {
+// beside is what the topology takes from a round's goal, beside its edition.
+type beside struct {
+	mark    cluster.BackupMark
+	told    *cluster.Metadata
+	renames []cluster.Rename
+}
+
+// attempt tries to finish a round, which it begins if there is none. aim sets its goal.
+func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, with beside, aim func(*cluster.Round) matchRequest) error {
 	if sb.Round == nil { // a snapshot is slower to read once its heads have been sealed
 		limited, cancel := f.Runtime.WithTimeout(ctx, briefly)
 		_ = f.Leaders.Seal(limited)
@@ -102,7 +107,7 @@ func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, 
 		if next.Round == nil {
 			round.Metadata = t.Metadata.WithoutPast()
 		}
-		t.SetMetadata(told.AllFields(), told.LabelsOfDevices()) // with the rules, since a hold of forever spares values from those
+		t.SetMetadata(with.told.AllFields(), with.told.LabelsOfDevices()) // with the rules, since a hold of forever spares values from those
 		next.Round, next.Epoch, next.Clock = &round, max(next.Epoch+1, before.Cut.Clock()), round.Goal.Clock
 		t.Retention, t.Suspended = round.Goal.Retention, round.Goal.Suspended
 	})
@@ -118,7 +123,9 @@ func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, 
 	_, err = f.editStandby(ctx, sb, func(t *cluster.Topology, next *cluster.Standby) {
 		next.Settled = next.Settled && next.Shown.Backup == round.Goal.Backup
 		next.Shown, next.Round = round.Goal, nil
-		t.Standby.Reached = mark
+		if next.Reached = with.mark; t.Has(cluster.Version7) {
+			t.Renames = with.renames
+		}
 	})
 	return err
 }

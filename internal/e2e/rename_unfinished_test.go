@@ -92,3 +92,33 @@ func TestARenameFailsWhileOldPointsRemain(t *testing.T) {
 	s.shardline("admin", "rename", "power", "--name", "output", "--yes")
 	s.shardline("status")
 }
+
+func TestABackupKeepsTheRecordOfAnUnfinishedRename(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("sh"); err != nil {
+		t.Skip("there is no shell")
+	}
+	s, restored, promoted, following, to := newSite(t, 1), newSite(t, 1), newSite(t, 1), newSite(t, 1), "file://"+t.TempDir()
+	stored := s.storeSomePoints(rand.New(rand.NewPCG(1, 2)), 10)
+	s.shardline("backup", "--to", to)
+	promoted.shardline("standby", "follow", "--from", to, "--wait")
+	broken := s.proxyThat(func(r *http.Request) bool { return !isErasure(r) })
+	s.fails("under both names", "admin", "rename", `{turbine="T1"}`, "--label", "site=south", "--yes", "--url", broken)
+	s.shardline("backup", "--to", to)
+	s.wantText(restored.shardline("restore", "--from", to), "made during a rename")
+	promoted.shardline("standby", "promote")
+	following.shardline("standby", "follow", "--from", to, "--wait")
+	said, _ := following.run(binary, "status")
+	s.wantText(said, "made during a rename")
+
+	stored.rename("north,turbine=T1", "south,turbine=T1")
+	for _, one := range []*site{s, restored, promoted} {
+		one.paste(one.unfinishedRename() + " --yes")
+		one.wantStored("", stored)
+	}
+	s.shardline("backup", "--to", to)
+	following.await("the end of the rename", time.Minute, func() bool {
+		_, err := following.run(binary, "status")
+		return err == nil
+	})
+}

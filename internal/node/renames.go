@@ -13,9 +13,6 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// maxRenameBytes bounds the commands of all unfinished renames, which are part of the topology.
-const maxRenameBytes = 256 << 10
-
 // Renames returns the committed record of unfinished renames.
 func (n *Node) Renames(ctx context.Context) (admin.Renames, error) {
 	_, err := n.Control.ReadCut(ctx)
@@ -50,9 +47,9 @@ func changeRename(t *cluster.Topology, req admin.RenameChange) error {
 		return cluster.StandbyRefusal(cluster.BadRequest)
 	case !t.Has(cluster.Version7):
 		return cluster.Errorf(cluster.BadRequest, "the record of renames needs cluster version %d", cluster.Version7)
-	case bytes > maxRenameBytes:
+	case bytes > cluster.MaxRenameBytes:
 		return cluster.Errorf(cluster.BadRequest, "the commands of unfinished renames may have %d bytes together: "+
-			"give fewer selectors, or end those that `shardline status` lists", maxRenameBytes)
+			"give fewer selectors, or end those that `shardline status` lists", cluster.MaxRenameBytes)
 	}
 	t.Renames = renames
 	return nil
@@ -61,6 +58,10 @@ func changeRename(t *cluster.Topology, req admin.RenameChange) error {
 // unfinishedRenames returns a problem for each.
 func unfinishedRenames(t *cluster.Topology) (problems []string) {
 	for _, r := range t.Renames {
+		if t.Standby != nil {
+			problems = append(problems, "the backup that is shown was made during a rename, so points may count under both names: "+r.Command)
+			continue
+		}
 		command := r.Command
 		if r.Merge {
 			command += " --merge"

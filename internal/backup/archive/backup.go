@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -51,6 +52,8 @@ type Backup struct {
 	Catalogued bool `json:"catalogued,omitempty"`
 	// Snapshot is the Clock of its cut, or zero if release 0.6.0 or an earlier one made it.
 	Snapshot uint64 `json:"snapshot,string,omitempty"`
+	// Renames were unfinished, so some points may be under two names.
+	Renames []Rename `json:"renames,omitempty"`
 }
 
 // SetVersion gives a backup that is otherwise complete the lowest Version that has all it holds. So a standby that is yet to be
@@ -189,7 +192,7 @@ func DecodeBackup(data []byte) (*Backup, error) {
 			return nil, errors.New("a retention rule is negative")
 		}
 	}
-	if err := b.checkMetadata(); err != nil {
+	if err := cmp.Or(b.checkMetadata(), b.checkRenames()); err != nil {
 		return nil, err
 	}
 	return b, nil

@@ -15,6 +15,9 @@ func (t *Topology) HeldBaton() Baton {
 	return *t.Baton
 }
 
+// MaxRenameBytes bounds the commands of all unfinished renames, which are part of the topology.
+const MaxRenameBytes = 256 << 10
+
 // Rename is one that may have left points under two names.
 type Rename struct {
 	Command string // has neither --merge nor --yes
