@@ -106,7 +106,7 @@ func (f *folding) homeRound(ctx context.Context, homes []*foldHome, quote bool, 
 func (f *folding) askQuotes(ctx context.Context, sum *quotes) (err error) {
 	q := f.q
 	exact := q.byHome(q.scope.Exact)
-	if f.selectors, err = q.narrow(q.scope.Selectors); err != nil {
+	if f.selectors, err = q.narrow(ctx, q.scope.Selectors); err != nil {
 		return err
 	}
 	choices, stale := q.selectGroups(ctx, f.selectors)

@@ -56,6 +56,8 @@ type Config struct {
 	Used func(client string, cores, disk time.Duration)
 	// Starting, if set, reports whether this node has only just come to serve. It must not wait.
 	Starting func() bool
+	// Alerts, if set, returns the names that may have episodes, and whether those are surely all. It must not wait.
+	Alerts func() (all []selector.Alert, complete bool)
 
 	Runtime     sched.Runtime
 	Net         rpc.Network
@@ -129,6 +131,8 @@ type query struct {
 
 	readable *selector.Set // nil for all; see narrow
 	words    *lexicon
+
+	withNamesakes bool // see hideNamesakes
 
 	kind   uint64
 	cost   admission.Cost // as far as it is known

@@ -77,7 +77,8 @@ func (q *query) byHome(names []series.Series) [][]series.Series {
 		return q.homes
 	}
 	if q.readable != nil {
-		names = slices.DeleteFunc(slices.Clone(names), func(s series.Series) bool { return !q.readable.Has(s) })
+		alerts, _ := q.alerts()
+		names = slices.DeleteFunc(slices.Clone(names), func(s series.Series) bool { return !q.readable.Reads(s, alerts) })
 	}
 	lists, homes := make([][]series.Series, len(q.cut)), q.topo.HomesAt(len(q.cut))
 	if homes.Generation() != q.generation { // the snapshot's map is gone
@@ -121,11 +122,14 @@ func (q *query) askOnce(ctx context.Context, req wire.ResolveRequest, exact []se
 		work = listWork
 	}
 	asked := req.Selectors
-	if q.readable != nil && req.All {
-		req.All, req.Selectors = false, []string{"{}"}
-	}
 	var err error
-	if req.Selectors, err = q.narrow(req.Selectors); err != nil {
+	if q.readable != nil && req.All {
+		req.All = false
+		req.Selectors, err = q.narrowToScope([]string{"{}"})
+	} else {
+		req.Selectors, err = q.narrow(ctx, req.Selectors)
+	}
+	if err != nil {
 		return nil, err
 	}
 	choices, stale := q.selectGroups(ctx, req.Selectors)

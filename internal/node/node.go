@@ -29,6 +29,7 @@ import (
 	"github.com/shardline/shardline/internal/gateway"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/scatter"
@@ -287,6 +288,7 @@ func Open(cfg Config) (*Node, error) {
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: homeGroups{n.Home, n.Leaders}, Caches: caches,
 		Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
 		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare, Starting: n.Control.Starting,
+		Alerts: func() ([]selector.Alert, bool) { return n.Rules.KnownAlerts() },
 	})
 	n.Backups, n.offload = n.newBackups(peers, disk), n.newOffload(peers)
 	n.Rules = rules.New(rules.Config{

@@ -3,7 +3,6 @@ package rules
 import (
 	"context"
 	"fmt"
-	"math"
 	"reflect"
 	"slices"
 
@@ -34,6 +33,10 @@ func (s *Service) Apply(ctx context.Context, req *rule.Application) ([]rule.Appl
 		if t := s.Control.Topology(); !t.Has(cluster.Version7) {
 			return nil, cluster.Errorf(cluster.BadRequest, "rules need cluster version %d: finish the upgrade first", cluster.Version7)
 		}
+		spent, err := s.checkCount(ctx, c, caller, drafts)
+		if err != nil {
+			return nil, err
+		}
 		programs, results, err := s.admit(ctx, c, caller, drafts)
 		if err != nil {
 			return nil, err
@@ -45,7 +48,7 @@ func (s *Service) Apply(ctx context.Context, req *rule.Application) ([]rule.Appl
 		for _, p := range programs {
 			changed = append(changed, p.Rule)
 		}
-		if clash, err := s.save(ctx, c, changed); err != nil || !clash {
+		if clash, err := s.save(ctx, c, changed, append(spent, s.findSpent(ctx, c)...)); err != nil || !clash {
 			s.wake.Notify()
 			return results, err
 		}
@@ -72,7 +75,7 @@ func (s *Service) Delete(ctx context.Context, name string) error {
 		}
 		ended := p.Rule
 		ended.Deleted, ended.Changed, ended.Wrote = true, s.Runtime.Wall().UnixNano(), claims(p)
-		if clash, err := s.save(ctx, c, []rule.Rule{ended}); err != nil || !clash {
+		if clash, err := s.save(ctx, c, []rule.Rule{ended}, nil); err != nil || !clash {
 			s.wake.Notify()
 			return err
 		}
@@ -97,35 +100,20 @@ func grantOf(c *access.Caller) access.Grant {
 	return g
 }
 
-// claims returns all statistics that rules of one name have stored.
-func claims(p *program) []rule.Store {
-	if p == nil {
-		return nil
-	}
-	if p.Store == nil || isAmong(p.Store, p.Wrote) {
-		return p.Wrote
-	}
-	return append(slices.Clip(p.Wrote), *p.Store)
-}
-
-func isAmong(s *rule.Store, others []rule.Store) bool {
-	return slices.ContainsFunc(others, func(other rule.Store) bool { return reflect.DeepEqual(*s, other) })
-}
-
 // admit checks the rules of a file against the caller's scope, the cluster's other rules, and its points.
 func (s *Service) admit(ctx context.Context, c *catalog, caller *access.Caller, drafts []draft) (programs []*program, results []rule.Applied, _ error) {
 	others := slices.DeleteFunc(slices.Clone(c.programs), func(p *program) bool {
 		return p.Deleted || slices.ContainsFunc(drafts, func(d draft) bool { return d.Name == p.Name })
 	})
 	for _, d := range drafts {
-		old := c.named(d.Name)
+		old, err := s.checkName(ctx, caller, c.named(d.Name), d.line)
 		switch {
+		case err != nil:
+			return nil, nil, err
 		case d.Notify != "" && !caller.IsAdmin:
 			return nil, nil, fmt.Errorf("line %d: %w: only an admin may set notify", d.notifyLine, accounts.ErrForbidden)
-		case old != nil && !mayChange(caller, old) && (!old.Deleted || len(old.Wrote) > 0):
-			return nil, nil, fmt.Errorf("line %d: %w: another's rule is named %s", d.line, accounts.ErrForbidden, d.Name)
-		case len(others) >= maxRules || !caller.IsAdmin && countOwn(caller, others) >= maxOwnRules:
-			return nil, nil, refuse(d.line, "a cluster may have %d rules, and a token that is no admin's %d", maxRules, maxOwnRules)
+		case len(others) >= maxRules:
+			return nil, nil, refuse(d.line, "a cluster may have %d rules", maxRules)
 		}
 		r, change := s.succeed(old, d.Rule, caller)
 		p := compile(&r, s.Control.Topology().Metadata)
@@ -133,27 +121,22 @@ func (s *Service) admit(ctx context.Context, c *catalog, caller *access.Caller, 
 			return nil, nil, refuse(d.line, "%s, with the token's scope: %.300v", p.Name, p.err)
 		}
 		if p.Store != nil {
-			if err := s.admitStatistics(ctx, p, d.line, claims(old), others); err != nil {
-				return nil, nil, err
-			}
+			err = s.admitStatistics(ctx, c, p, d.line, others)
+		} else {
+			err = s.claimEpisodes(ctx, p, d.line)
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 		programs, others, results = append(programs, p), append(others, p), append(results, rule.Applied{Name: p.Name, Change: change})
 	}
 	return programs, results, nil
 }
 
-func countOwn(caller *access.Caller, programs []*program) (own int) {
-	for _, p := range programs {
-		if mayChange(caller, p) {
-			own++
-		}
-	}
-	return own
-}
-
 // succeed completes a rule that takes the place of any old one. If it means the same, it goes on where that was.
 func (s *Service) succeed(old *program, r rule.Rule, caller *access.Caller) (_ rule.Rule, change string) {
-	r.Owner, r.Revocation, r.Changed, r.Wrote = grantOf(caller), caller.Revocation, s.Runtime.Wall().UnixNano(), claims(old)
+	r.Owner, r.Revocation, r.Changed = grantOf(caller), caller.Revocation, s.Runtime.Wall().UnixNano()
+	r.Wrote, r.Episodes = claims(old), episodeClaim(old)
 	if old == nil || old.Deleted {
 		return r, "created"
 	}
@@ -165,7 +148,7 @@ func (s *Service) succeed(old *program, r rule.Rule, caller *access.Caller) (_ r
 	return r, "replaced"
 }
 
-func (s *Service) admitStatistics(ctx context.Context, p *program, line int, claimed []rule.Store, others []*program) error {
+func (s *Service) admitStatistics(ctx context.Context, c *catalog, p *program, line int, others []*program) error {
 	written, err := outputs(p.Store, p.reads)
 	if err != nil {
 		return refuse(line, "%s: %.300v", p.Name, err)
@@ -184,14 +167,7 @@ func (s *Service) admitStatistics(ctx context.Context, p *program, line int, cla
 			return refuse(line, "%s would overwrite the points of another rule in %s", p.Name, p.Store.Into)
 		}
 	}
-	if isAmong(p.Store, claimed) {
-		return nil
-	}
-	foreign, found, err := s.findForeign(ctx, p.Store, written, claimed)
-	if found {
-		return refuse(line, "%s would overwrite the points of %.300v: choose another measurement for into, or delete those first", p.Name, foreign)
-	}
-	return err
+	return s.claimStatistics(ctx, c, p, line)
 }
 
 // feeds reports whether rules lead from one measurement to another.
@@ -214,21 +190,6 @@ func mayOverlap(some, others []string) bool {
 		return all
 	}
 	return selector.MayOverlap(partsOf(some), partsOf(others))
-}
-
-// findForeign looks for a series that some statistics would write, and that no earlier rule of their name has.
-func (s *Service) findForeign(ctx context.Context, store *rule.Store, written []string, claimed []rule.Store) (foreign series.Series, found bool, _ error) {
-	scope := chart.Scope{Selectors: written, Start: math.MinInt64, End: math.MaxInt64}
-	err := s.eachPage(access.With(ctx, access.Unlimited), scope, func(page []series.Series) (more bool, _ error) {
-		for _, foreign = range page {
-			found = writes(store, foreign) && !slices.ContainsFunc(claimed, func(own rule.Store) bool { return writes(&own, foreign) })
-			if found {
-				break
-			}
-		}
-		return !found, nil
-	})
-	return foreign, found, err
 }
 
 // eachPage lists the series of a scope.

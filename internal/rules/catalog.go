@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/selector"
 )
 
 // serialKey names no rule. Each change of the table replaces its value, so that one which was checked against an older table clashes.
@@ -25,6 +26,34 @@ type catalog struct {
 	revoked               map[string]bool
 
 	programs []*program // by name
+
+	alerts     []selector.Alert         // all names that may have episodes
+	knownSince map[string]time.Duration // when this node first read each of those
+}
+
+// alertsLease is how long a node may take the names of alerts that it has read for all. A new one waits as long to begin.
+const alertsLease = 3 * time.Second
+
+// KnownAlerts is gateway.Config.Alerts.
+func (s *Service) KnownAlerts() (all []selector.Alert, complete bool) {
+	readAt, hasRules := time.Duration(s.readAt.Load()), s.Control.Topology().HasRules
+	if c := s.catalog.Load(); c != nil && hasRules {
+		return c.alerts, s.Runtime.Now() < readAt+alertsLease
+	}
+	return nil, !hasRules
+}
+
+// noteAlerts completes a catalog that follows another, which may be nil.
+func (c *catalog) noteAlerts(former *catalog, now time.Duration) {
+	c.knownSince = map[string]time.Duration{}
+	for _, p := range c.programs {
+		if claim := episodeClaim(p); claim != nil {
+			c.alerts, c.knownSince[p.Name] = append(c.alerts, selector.Alert{Name: p.Name, Fields: claim.Fields}), now
+			if since, isKnown := cmp.Or(former, new(catalog)).knownSince[p.Name]; isKnown {
+				c.knownSince[p.Name] = since
+			}
+		}
+	}
 }
 
 func (c *catalog) named(name string) *program {
@@ -47,6 +76,15 @@ func (c *catalog) obstacle(p *program, now time.Time) error {
 
 // readCatalog returns one that has every change which had ended before the call.
 func (s *Service) readCatalog(ctx context.Context) (*catalog, error) {
+	began := s.Runtime.Now()
+	c, err := s.fetchCatalog(ctx)
+	if err == nil && s.catalog.Load() == c {
+		s.readAt.Store(int64(began))
+	}
+	return c, err
+}
+
+func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 	if _, err := s.Control.ReadCut(ctx); err != nil { // brings the latest topology
 		return nil, err
 	}
@@ -81,6 +119,7 @@ func (s *Service) readCatalog(ctx context.Context) (*catalog, error) {
 	if c.revoked, err = s.findRevoked(ctx, c.programs); err != nil {
 		return nil, err
 	}
+	c.noteAlerts(known, s.Runtime.Now())
 	s.catalog.CompareAndSwap(known, c)
 	return c, nil
 }
@@ -102,14 +141,14 @@ func (s *Service) findRevoked(ctx context.Context, programs []*program) (map[str
 	return revoked, nil
 }
 
-// forgetAfter is how long a deleted rule is kept to close its alerts.
+// forgetAfter is how long a deleted rule is kept to close its alerts. It stays longer if it has results.
 const forgetAfter = 7 * 24 * time.Hour
 
-// save stores rules, unless the table has changed since a catalog.
-func (s *Service) save(ctx context.Context, since *catalog, changed []rule.Rule) (clash bool, _ error) {
+// save stores rules and forgets some deleted ones, unless the table has changed since a catalog.
+func (s *Service) save(ctx context.Context, since *catalog, changed []rule.Rule, spent []string) (clash bool, _ error) {
 	put := registry.NewPut(registry.Rules, registry.Change{Key: serialKey, Value: fmt.Append(nil, s.Runtime.Rand()), Checked: true, Version: since.serial})
 	for _, p := range since.programs {
-		if p.Deleted && len(p.Wrote) == 0 && s.Runtime.Wall().UnixNano()-p.Changed > int64(forgetAfter) {
+		if slices.Contains(spent, p.Name) && !slices.ContainsFunc(changed, func(r rule.Rule) bool { return r.Name == p.Name }) {
 			put.Changes = append(put.Changes, registry.Change{Key: p.Name})
 		}
 	}

@@ -174,6 +174,9 @@ func (g *group) isDue(c *catalog, t *task, sum *state.WatchSummary, now int64, i
 	}
 	rested, behind := g.Runtime.Now() >= t.nextRound, sum.Round == 0 || sum.Taken+sum.Backlog > 0
 	if sum.Spec.Every == 0 {
+		if sum.Round == 0 && g.Runtime.Now() < c.knownSince[p.Name]+alertsLease {
+			return false
+		}
 		return isTick && (!t.isDear || now-sum.Horizon > int64(3*tick/2) || now < sum.Horizon) || rested && behind
 	}
 	return rested && (behind || sum.Fresh+sum.Given > 0 || sum.Due < sum.Horizon) || isTick && advanceOf(&sum.Spec, now).Horizon != sum.Horizon

@@ -172,7 +172,10 @@ func (r *round) step(ctx context.Context, l *lane, batch []job, limit time.Durat
 	r.rejected = nil
 	err := func() (err error) {
 		defer r.contain(&err)
-		return do(ctx, batch)
+		if err := do(ctx, batch); err != nil {
+			return err
+		}
+		return r.rejected[""] // of a result that names no source
 	}()
 	now := r.Runtime.Now()
 	switch {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -131,15 +130,4 @@ func outputs(s *rule.Store, reads []string) (all []string, _ error) {
 		all = append(all, moved)
 	}
 	return all, nil
-}
-
-// writes reports whether a series may be one of some statistics.
-func writes(s *rule.Store, output series.Series) bool {
-	sources, _ := selector.ParseAll(s.Series)
-	return output.ValueOf(series.MeasurementLabel) == s.Into && slices.ContainsFunc(s.Functions, func(f string) bool {
-		field, isOf := strings.CutSuffix(output.Name, "_"+f)
-		return isOf && slices.ContainsFunc(sources, func(sel selector.Selector) bool {
-			return sel.Matches(series.Series{Name: field, Device: movedTo(s.Measurement, output.Device)})
-		})
-	})
 }

@@ -48,6 +48,7 @@ type Config struct {
 type Service struct {
 	Config
 	catalog atomic.Pointer[catalog] // the latest that was read, or nil
+	readAt  atomic.Int64            // the Runtime.Now at which that was last up to date
 	wake    sched.Signal
 	// A step of a round takes a turn. So rules leave the cores to others, and history holds up no live work.
 	alerting, storing, recalling sched.Semaphore

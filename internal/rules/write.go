@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 const (
@@ -23,7 +24,7 @@ func (r *round) writing(ctx context.Context, write func(context.Context) error) 
 	if left <= 0 {
 		return errors.New("its group takes no writes")
 	}
-	ctx, cancel := r.Runtime.WithTimeout(access.With(ctx, access.Unlimited), left)
+	ctx, cancel := r.Runtime.WithTimeout(home.WithResults(access.With(ctx, access.Unlimited), r.room()), left)
 	defer cancel()
 	err := write(ctx)
 	r.unsure = r.unsure || err != nil && !errors.Is(err, chart.ErrChanged)
@@ -33,7 +34,7 @@ func (r *round) writing(ctx context.Context, write func(context.Context) error) 
 // insert writes points, and reports whether any time had another value. Those that their own retention refuses are dropped.
 func (r *round) insert(ctx context.Context, results []result) (conflicts bool, _ error) {
 	for len(results) > 0 {
-		b, points := new(batch.Builder), 0
+		b, points, all := new(batch.Builder), 0, results
 		var (
 			device series.Device
 			id     batch.DeviceID
@@ -57,18 +58,18 @@ func (r *round) insert(ctx context.Context, results []result) (conflicts bool, _
 			break
 		}
 		var outcomes []batch.Outcome
+		parts := b.SplitBy(r.Control.WriteHomes())
 		err := r.writing(ctx, func(ctx context.Context) (err error) {
-			outcomes, err = r.Writer.Write(ctx, b.SplitBy(r.Control.WriteHomes()))
+			outcomes, err = r.Writer.Write(ctx, parts)
 			return err
 		})
 		if err != nil {
 			return false, err
 		}
 		for _, o := range outcomes {
-			if conflicts = conflicts || len(o.Conflicts) > 0; len(o.NoRoom) > 0 {
-				return false, errors.New("the index has no room for the series that it stores: give the nodes more memory")
-			}
+			conflicts = conflicts || len(o.Conflicts) > 0
 		}
+		r.rejectUnplaced(all[:len(all)-len(results)], b, parts, outcomes)
 	}
 	return conflicts, nil
 }

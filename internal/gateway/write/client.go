@@ -86,7 +86,7 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	// A group keeps receipts for longer than this, or knows that it has not, so a part that is sent again never counts as its own replay.
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, chart.MaxTimeout)
 	defer cancel()
-	return c.sendAndWait(ctx, &Trip{Parts: parts, by: by})
+	return c.sendAndWait(ctx, &Trip{Parts: parts, by: by, results: home.ResultsIn(ctx)})
 }
 
 func (c *Client) sendAndWait(ctx context.Context, trip *Trip) ([]batch.Outcome, error) {
@@ -115,6 +115,7 @@ func (c *Client) wrap(trip *Trip, number int, known cluster.Cut) *parcel {
 	p.Header = home.WriteHeader{
 		Group: part.Group, ID: state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()},
 		Points: part.Points, Sent: known[part.Group] + 1, By: trip.by, Modulus: part.Modulus, Generation: part.Generation,
+		Results: trip.results,
 	}
 	if trip.by.Epoch == 0 { // a restore is fenced by its epoch
 		p.Header.Gateway = c.cfg.Net.Self()

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
+	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -46,10 +47,11 @@ type replacement struct {
 	*Client
 	*chart.Replacement
 	ReplaceOptions
-	homes cluster.Homes
-	id    state.WriteID
-	cut   cluster.Cut // from after it began
-	seen  cluster.Cut // of UnchangedSince
+	results *home.Results
+	homes   cluster.Homes
+	id      state.WriteID
+	cut     cluster.Cut // from after it began
+	seen    cluster.Cut // of UnchangedSince
 
 	builder   batch.Builder
 	groups    []staged
@@ -74,6 +76,7 @@ type progress struct {
 func (c *Client) Replace(ctx context.Context, asked *chart.Replacement, opts ReplaceOptions) (chart.Replaced, error) {
 	r := &replacement{
 		Client: c, Replacement: asked, ReplaceOptions: opts, progress: map[series.Series]*progress{}, spool: spoolFile{Spool: opts.Spool},
+		results: home.ResultsIn(ctx),
 	}
 	defer r.spool.drop()
 	defer r.stopAwaiting()

@@ -28,6 +28,7 @@ type staged struct {
 
 func (r *replacement) header(group cluster.GroupID) home.WriteHeader {
 	h := home.WriteHeader{Group: group, ID: r.id, Sent: 1, Gateway: r.cfg.Net.Self(), Modulus: r.homes.OfParts().Count, Generation: r.homes.Generation()}
+	h.Results = r.results
 	if int(group) < len(r.cut) {
 		h.Sent += r.cut[group]
 	}

@@ -17,7 +17,7 @@ func isOutdated(part batch.Part, known cluster.Cut, homes cluster.Homes) bool {
 
 // resend stores parts in place of one of a trip's, for the same senders.
 func (c *Client) resend(ctx context.Context, trip *Trip, number int, parts []batch.Part) ([]batch.Outcome, error) {
-	again := &Trip{Parts: parts, Arrived: trip.Arrived, by: trip.by, since: trip.since}
+	again := &Trip{Parts: parts, Arrived: trip.Arrived, by: trip.by, since: trip.since, results: trip.results}
 	if trip.Standing != nil {
 		again.Standing = func(int) Standing { return trip.Standing(number) }
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -29,9 +30,10 @@ type Trip struct {
 	// Landed is told once of each part, in ascending order within a call. Calls may overlap.
 	Landed func([]Landing)
 
-	by    state.Writer
-	since cluster.Cut                 // see Sender
-	check func(context.Context) error // if set, must pass before a part may follow a delete that has overtaken it
+	results *home.Results
+	by      state.Writer
+	since   cluster.Cut                 // see Sender
+	check   func(context.Context) error // if set, must pass before a part may follow a delete that has overtaken it
 }
 
 // Landing is what became of a part. Without an error a cut covers it, and after one it may have been stored.

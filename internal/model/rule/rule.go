@@ -7,12 +7,13 @@ import (
 
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/selector"
 )
 
 // Episodes are stored under this measurement. The label has that of their device.
 const (
-	EpisodeMeasurement = "_alerts"
-	SourceLabel        = "_source_measurement"
+	EpisodeMeasurement = selector.EpisodeMeasurement
+	SourceLabel        = selector.SourceLabel
 )
 
 // Rule is a definition as the registry has it. It has an Alert or a Store.
@@ -27,9 +28,24 @@ type Rule struct {
 	Revocation string `json:"revocation,omitempty"`
 	// Changed is when it came to mean what it does, or was deleted.
 	Changed int64 `json:"changed"`
-	// A rule that is Deleted stays in the registry, to close its alerts and to keep its claim to what it Wrote.
-	Deleted bool    `json:"deleted,omitempty"`
-	Wrote   []Store `json:"wrote,omitempty"` // under earlier definitions
+	// A rule that is Deleted stays in the registry, to close its alerts and to keep its claims to its results.
+	Deleted bool `json:"deleted,omitempty"`
+	// The claims are of all definitions that the name has had.
+	Wrote    []Claim       `json:"wrote,omitempty"`
+	Episodes *EpisodeClaim `json:"episodes,omitempty"`
+}
+
+// Claim is the series that statistics may have written.
+type Claim struct {
+	Store
+	Scope []string `json:"scope,omitempty"` // that their owner could read
+	// Serial orders the claims to one measurement. A series belongs to the latest that has it.
+	Serial uint64 `json:"serial,omitempty"`
+}
+
+// EpisodeClaim is to all episodes that have a rule's name.
+type EpisodeClaim struct {
+	Fields []string `json:"fields,omitempty"` // that they were worked out from, or nil if those may be any
 }
 
 // The kinds of rules.

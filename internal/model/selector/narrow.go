@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -13,6 +14,7 @@ type Set struct {
 	texts     []string
 	selectors []Selector
 	terms     []string
+	sources   func() []source // nil in an empty set
 }
 
 // NewSet holds the selectors to the budget of one request.
@@ -28,6 +30,7 @@ func NewSet(texts []string) (*Set, error) {
 		}
 		set.selectors, set.terms = append(set.selectors, sel), append(set.terms, termsOf(text))
 	}
+	set.sources = sync.OnceValue(set.findSources)
 	return set, nil
 }
 

@@ -103,7 +103,7 @@ func (s *Service) writeTogether(ctx context.Context, parts []*delivery) {
 	)
 	for i, d := range parts {
 		r := d.replica
-		room := r.judgeRoom(d.lookups)
+		room := r.judgeRoom(d.Header.Results, d.lookups)
 		if !r.goesWithOthers(d.Part, d.lookups, room) || room.noSeries || r.admitFar(r.spreadOf(d.Part, d.lookups)) != nil {
 			r.arriving.release(room)
 			continue

@@ -22,12 +22,3 @@ func (s *Service) promiseSpace(replicas []*replica) {
 func (r *replica) checkDisks(level space.Level) error {
 	return r.svc.Space.Check(r.svc.Host.Status(r.group).Voters, level)
 }
-
-// admitToDisks refuses a write that may not go on at the level.
-func (r *replica) admitToDisks(level space.Level) error {
-	err := r.checkDisks(level)
-	if err != nil {
-		r.svc.metrics.fullDisks.Inc()
-	}
-	return err
-}

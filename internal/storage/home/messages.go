@@ -9,7 +9,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple WriteHeader WriteReceipt Awaited clockReply runsReply copiesReply agesRequest agesReply
+//msgp:vartuple WriteHeader Results WriteReceipt Awaited clockReply runsReply copiesReply agesRequest agesReply
 //msgp:replace cluster.GroupID with:uint32
 //msgp:replace cluster.NodeID with:uint32
 
@@ -60,6 +60,14 @@ type WriteHeader struct {
 	TravelNanos int64
 	// Carries says that the points come from another name, so those that are too old are lost as if they had expired.
 	Carries bool
+	Results *Results // nil unless the points are a rule's
+}
+
+// Results says which room the points of a rule may take. An older leader treats them as a sender's.
+type Results struct {
+	FreesSpace bool // expiry may be waiting for them
+	// ReadersAlerts, if it is an alert of one who is no admin, has all names under which that one may have episodes.
+	ReadersAlerts []string
 }
 
 // WriteReceipt is a leader's answer about a part.

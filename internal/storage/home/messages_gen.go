@@ -72,10 +72,82 @@ func (z Awaited) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Results) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.FreesSpace)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ReadersAlerts)))
+	for za0001 := range z.ReadersAlerts {
+		o = msgp.AppendString(o, z.ReadersAlerts[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Results) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.FreesSpace, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FreesSpace")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadersAlerts")
+			return
+		}
+		if cap(z.ReadersAlerts) >= int(zb0002) {
+			z.ReadersAlerts = (z.ReadersAlerts)[:zb0002]
+		} else {
+			z.ReadersAlerts = make([]string, zb0002)
+		}
+		for za0001 := range z.ReadersAlerts {
+			z.ReadersAlerts[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ReadersAlerts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Results) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.ReadersAlerts {
+		s += msgp.StringPrefixSize + len(z.ReadersAlerts[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
@@ -97,6 +169,17 @@ func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendInt64(o, z.TravelNanos)
 	o = msgp.AppendBool(o, z.Carries)
+	if z.Results == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBool(o, z.Results.FreesSpace)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Results.ReadersAlerts)))
+		for za0001 := range z.Results.ReadersAlerts {
+			o = msgp.AppendString(o, z.Results.ReadersAlerts[za0001])
+		}
+	}
 	return
 }
 
@@ -221,6 +304,64 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Results = nil
+		} else {
+			if z.Results == nil {
+				z.Results = new(Results)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Results")
+				return
+			}
+			for zb0004 > 0 {
+				z.Results.FreesSpace, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Results", "FreesSpace")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Results", "ReadersAlerts")
+					return
+				}
+				if cap(z.Results.ReadersAlerts) >= int(zb0005) {
+					z.Results.ReadersAlerts = (z.Results.ReadersAlerts)[:zb0005]
+				} else {
+					z.Results.ReadersAlerts = make([]string, zb0005)
+				}
+				for za0001 := range z.Results.ReadersAlerts {
+					z.Results.ReadersAlerts[za0001], bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Results", "ReadersAlerts", za0001)
+						return
+					}
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -236,6 +377,14 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteHeader) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + z.By.Msgsize() + msgp.IntSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
+	if z.Results == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+		for za0001 := range z.Results.ReadersAlerts {
+			s += msgp.StringPrefixSize + len(z.Results.ReadersAlerts[za0001])
+		}
+	}
 	return
 }
 

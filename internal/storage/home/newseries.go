@@ -28,6 +28,7 @@ type roomFound struct {
 	noSeries  bool     // one of them may have no room
 	expected  int64    // see arriving
 	alone     bool     // the same
+	isOfRule  bool
 }
 
 // passingShortage returns an error if a repeat of a part may find the room that it lacks. Senders drop the points that
@@ -35,6 +36,8 @@ type roomFound struct {
 func (r *replica) passingShortage(part []byte, room *roomFound) error {
 	var until string
 	switch {
+	case room.isOfRule: // it tries again by itself, and its other series must not wait
+		return nil
 	case room.noSeries && r.roomIsComing():
 		until = "its expired series have left it"
 	case room.noSeries && r.reliefIsComing():
@@ -50,10 +53,10 @@ func (r *replica) passingShortage(part []byte, room *roomFound) error {
 
 // findRoom judges a part. Unless it fails, the caller releases the result from r.arriving once the part is applied or
 // given up.
-func (r *replica) findRoom(ctx context.Context, part []byte, lookups *state.Lookups) (*roomFound, error) {
+func (r *replica) findRoom(ctx context.Context, results *Results, part []byte, lookups *state.Lookups) (*roomFound, error) {
 	a, end := &r.arriving, r.svc.Runtime.Now()+roomTimeout
 	for {
-		room := r.judgeRoom(lookups)
+		room := r.judgeRoom(results, lookups)
 		if r.goesWithOthers(part, lookups, room) {
 			return room, nil
 		}
@@ -63,7 +66,7 @@ func (r *replica) findRoom(ctx context.Context, part []byte, lookups *state.Look
 				a.alone.Store(false)
 				return nil, err
 			}
-			return r.judgeAlone(part, lookups), nil
+			return r.judgeAlone(results, part, lookups), nil
 		}
 		if err := r.waitForArrivals(ctx, end, func() bool { return !a.alone.Load() }); err != nil {
 			return nil, err
@@ -72,9 +75,9 @@ func (r *replica) findRoom(ctx context.Context, part []byte, lookups *state.Look
 }
 
 // judgeRoom prices a part's new series at their worst.
-func (r *replica) judgeRoom(lookups *state.Lookups) *roomFound {
-	limit := r.indexLimit()
-	return &roomFound{limit: limit, maxSeries: r.state.MaxSeries(lookups, limit)}
+func (r *replica) judgeRoom(results *Results, lookups *state.Lookups) *roomFound {
+	limit := r.indexLimitFor(results, !lookups.AllKnown())
+	return &roomFound{limit: limit, isOfRule: results != nil, maxSeries: r.state.MaxSeries(lookups, limit)}
 }
 
 // goesWithOthers counts a part's new series as arriving, and notes in room whether one of them may find no room.
@@ -102,8 +105,8 @@ func (r *replica) goesWithOthers(part []byte, lookups *state.Lookups, room *room
 }
 
 // judgeAlone judges a part while no other adds series.
-func (r *replica) judgeAlone(part []byte, lookups *state.Lookups) *roomFound {
-	room := r.judgeRoom(lookups)
+func (r *replica) judgeAlone(results *Results, part []byte, lookups *state.Lookups) *roomFound {
+	room := r.judgeRoom(results, lookups)
 	fresh := r.state.NewSeries(part, room.limit)
 	room.alone, room.maxSeries = true, max(room.maxSeries, r.state.SeriesCount()+fresh.Ahead+1)
 	room.refused, room.noSeries = fresh.NoRoom, fresh.Fitting < fresh.Count

@@ -188,7 +188,7 @@ func (r *replica) openStep(ctx context.Context, step *stagedStep, begin *state.B
 }
 
 func (r *replica) stagePart(ctx context.Context, step *stagedStep, req *StageRequest) (tooOld int, _ error) {
-	if err := r.admitToDisks(space.Tight); err != nil {
+	if err := r.admitToDisks(ctx, req.Header.Results, space.Tight); err != nil {
 		return 0, err
 	}
 	if _, err := r.checkHome(ctx, &req.Header, req.Part); err != nil {
@@ -198,23 +198,24 @@ func (r *replica) stagePart(ctx context.Context, step *stagedStep, req *StageReq
 		r.svc.Host.Brace()
 	}
 	begin := beginBulk(req.Part, r.svc.currentLayout().SliceNanos, math.MaxInt)
-	ids, err := r.beginStep(ctx, step, begin, req.Part)
+	ids, err := r.beginStep(ctx, step, begin, req)
 	if err != nil {
 		return 0, err
 	}
-	if tooOld, err = r.buildStep(ctx, step, begin.Present, req.Part, ids); err != nil {
+	if tooOld, err = r.buildStep(ctx, step, begin.Present, req.Part, ids, r.useOf(req.Header.Results)); err != nil {
 		step.end()
 	}
 	return tooOld, err
 }
 
 // beginStep opens the step's job, if the group has the memory for its series and windows.
-func (r *replica) beginStep(ctx context.Context, step *stagedStep, begin *state.Begin, part []byte) (ids []uint32, _ error) {
+func (r *replica) beginStep(ctx context.Context, step *stagedStep, begin *state.Begin, req *StageRequest) (ids []uint32, _ error) {
+	part := req.Part
 	lookups, err := r.lookups(part)
 	if err != nil {
 		return nil, err
 	}
-	room, err := r.findRoom(ctx, part, lookups)
+	room, err := r.findRoom(ctx, req.Header.Results, part, lookups)
 	if err != nil {
 		return nil, err
 	}
@@ -232,7 +233,7 @@ func (r *replica) beginStep(ctx context.Context, step *stagedStep, begin *state.
 	return r.openStep(ctx, step, begin)
 }
 
-func (r *replica) buildStep(ctx context.Context, step *stagedStep, present int64, part []byte, ids []uint32) (tooOld int, _ error) {
+func (r *replica) buildStep(ctx context.Context, step *stagedStep, present int64, part []byte, ids []uint32, use space.Use) (tooOld int, _ error) {
 	if err := r.svc.building.Acquire(ctx, r.svc.Runtime); err != nil {
 		return 0, err
 	}
@@ -248,7 +249,7 @@ func (r *replica) buildStep(ctx context.Context, step *stagedStep, present int64
 	if err != nil {
 		return 0, err
 	}
-	add, finish := r.newFiles(ctx, step.Job, present, space.Backfill)
+	add, finish := r.newFiles(ctx, step.Job, present, use)
 	for _, col := range staged.Columns {
 		if err := add(col); err != nil {
 			return 0, err

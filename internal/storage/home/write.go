@@ -55,7 +55,7 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	if err != nil {
 		return nil, err
 	}
-	if err := r.admitToDisks(space.Full); err != nil {
+	if err := r.admitToDisks(ctx, header.Results, space.Full); err != nil {
 		return nil, err
 	}
 	if header.Points >= stallPoints {
@@ -132,7 +132,7 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 	if err != nil {
 		return nil, err
 	}
-	room, err := r.findRoom(ctx, part, lookups)
+	room, err := r.findRoom(ctx, header.Results, part, lookups)
 	if err != nil {
 		return nil, err
 	}
@@ -217,7 +217,7 @@ func beginBulk(part []byte, sliceNanos int64, maxWindows int) *state.Begin {
 
 // writeFiles stores a part as files, which one log entry then brings into effect.
 func (r *replica) writeFiles(ctx context.Context, way *passage, begin *state.Begin, entry *state.Write, part []byte) (*state.Result, error) {
-	if err := r.admitToDisks(space.Tight); err != nil {
+	if err := r.admitToDisks(ctx, way.header.Results, space.Tight); err != nil {
 		return nil, err
 	}
 	if err := r.svc.building.Acquire(ctx, r.svc.Runtime); err != nil {
@@ -230,7 +230,7 @@ func (r *replica) writeFiles(ctx context.Context, way *passage, begin *state.Beg
 		if commit == nil {
 			return nil, nil
 		}
-		add, finish := r.newFiles(ctx, job, begin.Present, space.Backfill)
+		add, finish := r.newFiles(ctx, job, begin.Present, r.useOf(way.header.Results))
 		for _, col := range columns {
 			if err := add(col); err != nil {
 				return nil, err

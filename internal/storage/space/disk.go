@@ -6,7 +6,7 @@
 //	  ^         ---------- backfill stops; checkpoints come early
 //	  |          Tight      one reserve, in the middle of which merges stop
 //	  |         ---------- writes are refused; purges and new copies stop
-//	  |          Full       half a reserve, and space to seal what was acknowledged
+//	  |          Full       half a reserve, for purges and the statistics that expiry waits for, and space to seal what was acknowledged
 //	  |         ---------- seals stop
 //	  0                     half a reserve for the log, and space for checkpoints
 package space

@@ -20,4 +20,5 @@ type Report struct {
 	Node        cluster.NodeID
 	Level       Level
 	Free, Spare int64
+	Reserve     int64 // zero from release 0.7.0
 }

@@ -58,7 +58,7 @@ func NewWatch(cfg Config) *Watch {
 	})
 	AskMethod.Handle(cfg.Net, func(context.Context, *rpc.Empty) (*Report, error) {
 		u := cfg.Disk.Usage()
-		return &Report{cfg.Net.Self(), u.Level(), u.Free, u.Spare()}, nil
+		return &Report{cfg.Net.Self(), u.Level(), u.Free, u.Spare(), u.Reserve}, nil
 	})
 	return w
 }
@@ -74,7 +74,7 @@ func (w *Watch) Run(ctx context.Context) {
 	rt := w.cfg.Runtime
 	for reportAt := rt.Now(); ctx.Err() == nil; {
 		u := w.cfg.Disk.Usage()
-		report := Report{w.cfg.Net.Self(), u.Level(), u.Free, u.Spare()}
+		report := Report{w.cfg.Net.Self(), u.Level(), u.Free, u.Spare(), u.Reserve}
 		before := Level(w.own.Swap(uint32(report.Level)))
 		w.hear(report)
 		if report.Level > before || report.Level > Plenty && rt.Now() >= reportAt || report.Level < before {
@@ -142,6 +142,19 @@ func (w *Watch) Check(nodes []cluster.NodeID, level Level) error {
 		return nil
 	}
 	return w.Refusal(short[0])
+}
+
+// CheckReserve is Check for what expiry waits for, which may take a third of the reserve. Reports are up to a second old, so
+// this node's own disk must have that space, and a group's head must be sealed before it takes more than a sliver of it.
+func (w *Watch) CheckReserve(nodes []cluster.NodeID, headBytes int64) error {
+	spent := slices.DeleteFunc(w.Short(), func(r Report) bool {
+		return r.Level < Full || !slices.Contains(nodes, r.Node) || r.Spare > -r.Reserve/3 && headBytes < r.Reserve/16
+	})
+	isOwn := func(r Report) bool { return r.Node == w.cfg.Net.Self() }
+	if len(spent) == 0 || len(nodes)-len(spent) > len(nodes)/2 && !slices.ContainsFunc(spent, isOwn) {
+		return nil
+	}
+	return w.Refusal(spent[0])
 }
 
 // Refusal names a disk that is short of space.
