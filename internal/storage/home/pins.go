@@ -28,7 +28,7 @@ type leases struct {
 type lease struct {
 	renewed time.Duration
 	revoked error
-	logged  bool // renewed is when a Renew was applied
+	logged  bool // renewed is when a Renew had been applied
 }
 
 var errLeaseLapsed = cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
@@ -54,10 +54,17 @@ func (r *replica) hold(ctx context.Context, index uint64) error {
 		return err
 	}
 	_, result, err := r.propose(ctx, &state.Renew{Index: index}, nil)
-	if err == nil && result.Stale {
+	if r.heedRenewals(); err == nil && result.Stale {
 		return errLeaseLapsed
 	}
 	return err
+}
+
+// heedRenewals may come late, which only makes a lease longer.
+func (r *replica) heedRenewals() {
+	for _, index := range r.state.TakeRenewals() {
+		r.leases.noteLogged(index, r.svc.Runtime.Now())
+	}
 }
 
 func (l *leases) renew(index uint64, readable bool, now time.Duration) error {

@@ -59,7 +59,6 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 	r.upkeep = s.upkeep.Schedule(group, r.state, r.merge)
 	r.state.SealBegun, r.state.Fetch, r.state.FetchForWrite = s.wake, s.fetchForChore, s.fetchForWrite
 	r.state.Clock = s.Runtime
-	r.state.Renewed = func(index uint64) { r.leases.noteLogged(index, s.Runtime.Now()) }
 	r.initRepairs()
 	return r
 }
@@ -68,6 +67,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
 	r.dropOrphanedSteps(ctx)
+	r.heedRenewals()
 	if _, err := r.svc.leader(r.group); err != nil { // the entries of one that is behind the cut would hide that
 		r.scatter.forget()
 		r.followFloor()

@@ -1,5 +1,11 @@
 package state
 
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/locks"
+)
+
 //go:generate go tool msgp -file renew.go -o renew_gen.go -io=false -tests=false
 //msgp:vartuple Renew
 
@@ -15,13 +21,31 @@ func (*Renew) kind() byte { return kindRenew }
 
 func (e *Renew) apply(s *State, _ []byte) *Result {
 	readable := s.readable(e.Index, e.Index+1)
-	if readable && s.Renewed != nil {
-		s.Renewed(e.Index)
+	if readable {
+		s.renewals.mu.Lock()
+		defer s.renewals.mu.Unlock()
+		if !slices.Contains(s.renewals.indexes, e.Index) {
+			s.renewals.indexes = append(s.renewals.indexes, e.Index)
+		}
 	}
 	return &Result{Stale: !readable}
 }
 
-// Loads counts the checkpoints that have replaced the state. Renewed hears nothing of the entries that one passes over.
+// renewals has a lock of its own, since only entries take the state's for writing.
+type renewals struct {
+	mu      locks.Mutex[renewals]
+	indexes []uint64
+}
+
+// TakeRenewals returns the indexes that entries have renewed since it was last called.
+func (s *State) TakeRenewals() (indexes []uint64) {
+	s.renewals.mu.Lock()
+	defer s.renewals.mu.Unlock()
+	indexes, s.renewals.indexes = s.renewals.indexes, nil
+	return indexes
+}
+
+// Loads counts the checkpoints that have replaced the state. TakeRenewals knows nothing of the entries that one passes over.
 func (s *State) Loads() int {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

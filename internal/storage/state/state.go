@@ -71,8 +71,7 @@ type State struct {
 
 	liveFrom atomic.Pointer[int64] // see CodeRows; nil until rows may be coded
 
-	// Renewed, if set before the first entry, hears of each Renew. It must not use the state.
-	Renewed func(index uint64)
+	renewals renewals
 
 	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
 	SealBegun sched.Signal
