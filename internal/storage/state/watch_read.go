@@ -185,3 +185,11 @@ func (s *State) HasWatchedPoint(name string, key series.Device, first, last int6
 		return !series.IsStale(r.name) && w.reads(r) && rd.surelyHasPoints(r)
 	})
 }
+
+// WaitsForStatistics reports whether a series may have points before some time whose statistics are due or marked.
+func (s *State) WaitsForStatistics(name series.Series, before int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r := s.index.find(name)
+	return r != nil && s.heldBack(r, before) < before
+}
