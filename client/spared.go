@@ -20,28 +20,39 @@ type SparedMove struct {
 	Labels map[string]string `json:"labels,omitempty"` // an empty value removes the label
 	// DueBy, if not zero, adds the values that will be spared once the cut-offs count back from that time.
 	DueBy int64 `json:"due_by,omitempty"`
-	// Ahead moves none, and only tells the new series up to when they have lost points, which rules must know before any point comes.
-	Ahead bool `json:"ahead,omitempty"`
 }
 
 // Spared is such a value.
 type Spared struct {
 	Series
 	T int64 `json:"t"`
+	// First, if the cluster knows it, is a time before which no point of the series has expired.
+	First *int64 `json:"first"`
 	// A stale marker has neither of these, nor has an answer of release 0.7.0.
 	V    *float64 `json:"v"`
 	Text *string  `json:"text"`
 }
 
 type sparedAnswer struct {
-	Values int      `json:"values"`
-	Spared []Spared `json:"spared"`
+	Values  int      `json:"values"`
+	Spared  []Spared `json:"spared"`
+	Waiting string   `json:"waiting"`
 }
 
 // MoveSpared returns how many values it has moved. It needs the context of a step of BetweenDeletes.
 func (c *Client) MoveSpared(ctx context.Context, move SparedMove) (int, error) {
 	moved, err := c.postSpared(ctx, "?baton="+url.QueryEscape(batonOf(ctx)), move)
 	return moved.Values, err
+}
+
+// SendLost comes before a step copies any point, and gives the new series the spans in which the old have lost some, or will have
+// by DueBy. If points that are due still wait for their statistics, it changes nothing and names a series. It needs cluster version 8.
+func (c *Client) SendLost(ctx context.Context, move SparedMove) (waiting string, _ error) {
+	sent, err := c.postSpared(ctx, "?baton="+url.QueryEscape(batonOf(ctx)), struct {
+		SparedMove
+		Ahead bool `json:"ahead"`
+	}{move, true})
+	return sent.Waiting, err
 }
 
 // ListSpared returns the values that a move picks, and changes nothing.

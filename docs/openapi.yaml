@@ -428,7 +428,7 @@ paths:
                 labels: {type: object, additionalProperties: {type: string}, description: An empty value removes the label.}
                 due_by: {type: integer, format: int64, description: Also take the values that will be spared once the cut-offs count back from this time.}
                 dry_run: {type: boolean, description: Only list the values.}
-                ahead: {type: boolean, description: "Move none, and only tell rules which windows of the new series are final. It comes before a step's points."}
+                ahead: {type: boolean, description: "Move none, and only give the new series the spans in which the old have lost points. It comes before a step's points."}
       responses:
         "200":
           description: So many values, whose own times lie in the range, have moved.
@@ -439,7 +439,8 @@ paths:
                 required: [values]
                 properties:
                   values: {type: integer}
-                  spared: {type: array, items: {type: object}, description: "In a dry run, each value's name, labels, type, t, and v or text."}
+                  spared: {type: array, items: {type: object}, description: "In a dry run, each value's name, labels, type, t, v or text, and the first time at which its series has lost a point."}
+                  waiting: {type: string, description: "With ahead, a series whose due points wait for their statistics. Nothing was changed."}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/fields:
     post:

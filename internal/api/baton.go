@@ -18,7 +18,8 @@ type Batons interface {
 	KeepBaton(ctx context.Context, number uint64, keep bool) error
 	CheckBaton(ctx context.Context, number uint64) (cluster.Cut, error)
 	ListSpared(ctx context.Context, pick leaders.SparedRequest) ([]retention.Spared, error)
-	SendTraces(ctx context.Context, pick leaders.SparedRequest, renaming series.Renaming) error
+	LostOf(ctx context.Context, cut cluster.Cut, pick leaders.SparedRequest) ([]retention.Lost, error)
+	SendLost(ctx context.Context, baton uint64, pick leaders.SparedRequest, renaming series.Renaming) (waiting []series.Series, err error)
 	MoveSpared(ctx context.Context, baton uint64, pick leaders.SparedRequest, renaming series.Renaming) (int, error)
 }
 

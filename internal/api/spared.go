@@ -32,6 +32,7 @@ type sparedJSON struct {
 	Labels map[string]string `json:"labels"`
 	Type   string            `json:"type,omitempty"`
 	T      int64             `json:"t"`
+	First  *int64            `json:"first,omitempty"` // no expired point of the series is earlier
 	V      *float64          `json:"v,omitempty"`
 	Text   *string           `json:"text,omitempty"`
 }
@@ -72,14 +73,21 @@ func (s *server) moveSpared(w *response, r *http.Request) error {
 	case baton == 0:
 		return badField("baton", "it is required")
 	}
-	moved, renaming := 0, series.Renaming{Name: body.Name, Labels: body.Labels}
-	if body.Ahead {
-		err = s.Batons.SendTraces(r.Context(), *pick, renaming)
+	var answer struct {
+		Values  int    `json:"values"`
+		Waiting string `json:"waiting,omitempty"`
+	}
+	var waiting []series.Series
+	if renaming := (series.Renaming{Name: body.Name, Labels: body.Labels}); body.Ahead {
+		waiting, err = s.Batons.SendLost(r.Context(), baton, *pick, renaming)
 	} else {
-		moved, err = s.Batons.MoveSpared(r.Context(), baton, *pick, renaming)
+		answer.Values, err = s.Batons.MoveSpared(r.Context(), baton, *pick, renaming)
+	}
+	if len(waiting) > 0 {
+		answer.Waiting = waiting[0].String()
 	}
 	if err == nil {
-		w.json(http.StatusOK, map[string]int{"values": moved})
+		w.json(http.StatusOK, answer)
 	}
 	return err
 }
@@ -89,9 +97,19 @@ func (s *server) listSpared(w *response, r *http.Request, pick *leaders.SparedRe
 	if err != nil {
 		return err
 	}
+	records, err := s.Batons.LostOf(r.Context(), nil, *pick)
+	if err != nil {
+		return err
+	}
+	firsts := map[series.Series]*int64{}
+	for _, lost := range records {
+		if len(lost.Undeleted) > 0 {
+			firsts[lost.Series] = &lost.Undeleted[0].First
+		}
+	}
 	list := make([]sparedJSON, len(values))
 	for i, v := range values {
-		list[i] = sparedJSON{Name: series.Field(v.Series.Name), Labels: maps.Collect(series.Labels(v.Series.Device)), T: v.Value.T}
+		list[i] = sparedJSON{Name: series.Field(v.Series.Name), Labels: maps.Collect(series.Labels(v.Series.Device)), T: v.Value.T, First: firsts[v.Series]}
 		if series.IsText(v.Series.Name) {
 			list[i].Type, list[i].Text = "text", &v.Value.Text
 		} else if series.IsStale(v.Series.Name) {

@@ -55,7 +55,7 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 	if err := d.listFiles(ctx); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(d.listDeleteIDs(), d.listRegistry(), d.listLeftToRules()); err != nil {
+	if err := cmp.Or(d.listDeleteIDs(), d.listRegistry(), d.listLost(ctx)); err != nil {
 		return nil, err
 	}
 	return &d.reply, d.putImage(ctx)

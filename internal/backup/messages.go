@@ -89,7 +89,6 @@ type stepRequest struct {
 	By          state.Writer
 	FirstGroups int                // as in the archive.Backup
 	Placement   *cluster.Placement // likewise
-	Recheck     bool               // it writes nothing, and has rules look again at the selected points; needs cluster.Version8
 }
 
 type stepReply struct {
@@ -98,6 +97,8 @@ type stepReply struct {
 	Done       tally
 	Points     backups.Points
 	Problems   []string
+	Lacking    []cluster.FileID // the files of which some points have not come
+	Unlisted   bool             // the image is damaged
 }
 
 type loadRequest struct {

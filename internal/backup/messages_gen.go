@@ -691,8 +691,8 @@ func (z *readersReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stepReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.Steps)
 	o = msgp.AppendInt64(o, z.TotalBytes)
 	// array header, size 2
@@ -708,6 +708,15 @@ func (z *stepReply) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Problems {
 		o = msgp.AppendString(o, z.Problems[za0001])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lacking)))
+	for za0002 := range z.Lacking {
+		o, err = z.Lacking[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lacking", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Unlisted)
 	return
 }
 
@@ -799,6 +808,35 @@ func (z *stepReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lacking")
+			return
+		}
+		if cap(z.Lacking) >= int(zb0004) {
+			z.Lacking = (z.Lacking)[:zb0004]
+		} else {
+			z.Lacking = make([]cluster.FileID, zb0004)
+		}
+		for za0002 := range z.Lacking {
+			bts, err = z.Lacking[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lacking", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unlisted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -817,14 +855,19 @@ func (z *stepReply) Msgsize() (s int) {
 	for za0001 := range z.Problems {
 		s += msgp.StringPrefixSize + len(z.Problems[za0001])
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Lacking {
+		s += z.Lacking[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -863,7 +906,6 @@ func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.Recheck)
 	return
 }
 
@@ -1028,14 +1070,6 @@ func (z *stepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Recheck, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Recheck")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1050,7 +1084,7 @@ func (z *stepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *stepRequest) Msgsize() (s int) {
-	s = 3 + z.Ticket.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.IntSize + msgp.Int64Size + z.Entry.Msgsize() + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Ticket.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.IntSize + msgp.Int64Size + z.Entry.Msgsize() + msgp.Uint32Size + msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
@@ -1060,7 +1094,6 @@ func (z *stepRequest) Msgsize() (s int) {
 	} else {
 		s += z.Placement.Msgsize()
 	}
-	s += msgp.BoolSize
 	return
 }
 

@@ -64,11 +64,12 @@ func (a *action) restoreSome(ctx context.Context, c *archive.Backup, steps stepR
 			return err
 		}
 		steps.By = by
-		if err := a.restorePoints(ctx, c, steps); err != nil || !a.Control.Topology().HasRules || !a.Control.Topology().Has(cluster.Version8) {
-			return err
+		if teller := a.teller(c, by); teller != nil {
+			if err := teller.beforeSome(ctx, &steps); err != nil {
+				return err
+			}
 		}
-		steps.Recheck = true
-		return a.runSteps(ctx, "rechecking", c, steps)
+		return a.restorePoints(ctx, c, steps)
 	})
 }
 
@@ -171,11 +172,25 @@ func (a *action) restoreAll(ctx context.Context, c *archive.Backup, steps stepRe
 		if err := a.restoreRegistry(ctx, puts); err != nil {
 			return err
 		}
-		if err := a.restorePoints(ctx, c, steps); err != nil || a.result.ProblemCount > 0 {
+		if err := a.restoreAllPoints(ctx, c, steps); err != nil || a.result.ProblemCount > 0 {
 			return err
 		}
 		return a.endRestore(ctx, run.Run)
 	})
+}
+
+func (a *action) restoreAllPoints(ctx context.Context, c *archive.Backup, steps stepRequest) error {
+	teller := a.teller(c, steps.By)
+	if teller == nil {
+		return a.restorePoints(ctx, c, steps)
+	}
+	if err := teller.beforeAll(ctx); err != nil {
+		return err
+	}
+	if err := a.restorePoints(ctx, c, steps); err != nil {
+		return err
+	}
+	return teller.afterAll(ctx)
 }
 
 func (s *Service) servePrepare(ctx context.Context, req *stepRequest) (*rpc.Empty, error) {
@@ -313,6 +328,7 @@ func (a *action) runSteps(ctx context.Context, phase string, c *archive.Backup, 
 	common.Ticket, common.Groups, common.SliceNanos = a.ticket, len(c.Groups), int64(c.Slice)
 	common.FirstGroups, common.Placement = c.FirstGroups, c.Placement
 	leaders := len(a.Control.Topology().Groups)
+	a.lacking, a.unlisted = map[cluster.FileID]bool{}, make([]bool, len(c.Groups))
 	err := a.each(len(c.Groups), func(g int) error {
 		req := common
 		req.Leader, req.Group, req.Entry = cluster.GroupID(g%leaders), cluster.GroupID(g), c.Groups[g]
@@ -326,6 +342,10 @@ func (a *action) runSteps(ctx context.Context, phase string, c *archive.Backup, 
 				r.Files, r.Bytes = r.Files+reply.Done.Files, r.Bytes+reply.Done.Bytes
 				r.Points.Add(reply.Points)
 				r.AddProblems(reply.Problems...)
+				for _, id := range reply.Lacking {
+					a.lacking[id] = true
+				}
+				a.unlisted[g] = a.unlisted[g] || reply.Unlisted
 			})
 			if req.Step >= reply.Steps {
 				return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -144,7 +145,9 @@ func (w *rewriter) flush(ctx context.Context) error {
 		points = backups.Points{NoRoom: points.NoRoom}
 	}
 	w.mu.Lock()
-	w.reply.Points.Add(points)
+	if w.reply.Points.Add(points); points.NoRoom+points.TooOld > 0 && !slices.Contains(w.reply.Lacking, w.source.Ref.ID) {
+		w.reply.Lacking = append(w.reply.Lacking, w.source.Ref.ID)
+	}
 	w.mu.Unlock()
 	return w.yield(ctx, &w.req.Ticket, 0, w.Runtime.Now()-began)
 }
@@ -168,6 +171,7 @@ func (w *rewriter) addApart(ctx context.Context, all []archive.Series) {
 func (w *rewriter) noteUnchecked(err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.reply.Lacking = append(w.reply.Lacking, w.source.Ref.ID)
 	w.reply.Problems = append(w.reply.Problems,
 		fmt.Sprintf("some points were not restored, as the cluster cannot read what it has at their times (%v). "+
 			"A narrower --match or range may bring back more of %s", err, w.plan.image.Describe(w.source)))

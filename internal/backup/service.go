@@ -223,6 +223,8 @@ type action struct {
 	mu       locks.Mutex[action]
 	progress backups.Progress
 	result   backups.Result
+	lacking  map[cluster.FileID]bool // what the steps of a restore have reported: see stepReply
+	unlisted []bool                  // by group
 }
 
 // update changes the progress or the result.

@@ -28,9 +28,9 @@ func (s *Service) addSpared(ctx context.Context, image *archive.Image, group clu
 	return err
 }
 
-// wanted returns those of an image's spared values or traces that a restore brings back.
-func (p *plan) wanted(values []retention.Spared, req *stepRequest) []retention.Spared {
-	return slices.DeleteFunc(slices.Clone(values), func(one retention.Spared) bool {
+// wantedSpared returns those of an image's spared values that a restore brings back.
+func (p *plan) wantedSpared(req *stepRequest) []retention.Spared {
+	return slices.DeleteFunc(slices.Clone(p.image.Spared), func(one retention.Spared) bool {
 		return req.Verify || !one.Value.Within(req.First, req.Last) || !p.wants(one.Series)
 	})
 }
@@ -41,10 +41,7 @@ func (st *step) restoreSpared(ctx context.Context) error {
 		return err
 	}
 	return st.persistBriefly(ctx, func(ctx context.Context) error {
-		if err := st.Leaders.Bestow(ctx, state.Bestow{By: st.req.By, Values: st.plan.spared}, nil); err != nil {
-			return err
-		}
-		return st.restoreLeftToRules(ctx)
+		return st.Leaders.Bestow(ctx, state.Bestow{By: st.req.By, Values: st.plan.spared}, nil)
 	})
 }
 
@@ -82,9 +79,6 @@ func (m *matcher) mirrorSpared(ctx context.Context) error {
 		return nil // as an upgrade that is held shows none
 	}
 	return m.persistBriefly(ctx, func(ctx context.Context) error {
-		if err := m.Leaders.Bestow(ctx, state.Bestow{By: m.req.By, Values: m.spared, Mirror: true}, nil); err != nil {
-			return err
-		}
-		return m.mirrorLeftToRules(ctx)
+		return m.Leaders.Bestow(ctx, state.Bestow{By: m.req.By, Values: m.spared, Mirror: true}, nil)
 	})
 }

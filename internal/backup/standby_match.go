@@ -32,13 +32,13 @@ const (
 // What it erases and writes follows from the points themselves, so it may begin wherever an earlier attempt has stopped.
 type matcher struct {
 	*Service
-	req       *matchRequest
-	want      differ.Outline
-	spared    []retention.Spared // see sparedToMirror
-	left      leftToRules
-	clusterID uint64 // that made the wanted backup
-	files     map[*archive.File]openFile
-	decoder   decoder
+	req           *matchRequest
+	want          differ.Outline
+	spared        []retention.Spared // see sparedToMirror
+	lost, unnamed []retention.Lost   // see lostToMirror
+	clusterID     uint64             // that made the wanted backup
+	files         map[*archive.File]openFile
+	decoder       decoder
 
 	surplus []state.Replaced // must go before builder's points are written
 	builder batch.Builder
@@ -89,7 +89,10 @@ func (m *matcher) run(ctx context.Context) error {
 	if err := m.flush(ctx); err != nil {
 		return err
 	}
-	return m.mirrorSpared(ctx)
+	if err := m.mirrorSpared(ctx); err != nil {
+		return err
+	}
+	return m.mirrorLost(ctx)
 }
 
 func (m *matcher) match(ctx context.Context, spans []differ.Span) (err error) {

@@ -58,8 +58,9 @@ func (m *matcher) images(ctx context.Context, of side) (images []*archive.Image,
 		if err != nil {
 			return nil, 0, err
 		}
-		if len(image.Erased) > 0 || slices.ContainsFunc(image.Series, func(s archive.Series) bool { return m.req.Share.has(s.Name) }) ||
-			slices.ContainsFunc(slices.Concat(image.Spared, image.Traces), func(s retention.Spared) bool { return m.req.Share.has(s.Series) }) {
+		if image.Lost = b.LostIn(g, image); len(image.Lost) > 0 ||
+			slices.ContainsFunc(image.Series, func(s archive.Series) bool { return m.req.Share.has(s.Name) }) ||
+			slices.ContainsFunc(image.Spared, func(s retention.Spared) bool { return m.req.Share.has(s.Series) }) {
 			images = append(images, image)
 		}
 	}
@@ -93,7 +94,8 @@ func (m *matcher) findSpans(ctx context.Context) ([]differ.Span, error) {
 			want.Add(image, wantedFrom)
 		}
 	}
-	m.want, m.spared, m.left, m.clusterID = want, m.sparedToMirror(had, wanted), m.leftToMirror(had, wanted), clusterID
+	m.want, m.spared, m.clusterID = want, m.sparedToMirror(had, wanted), clusterID
+	m.lost, m.unnamed = m.lostToMirror(had, wanted)
 	return differ.Spans(have, want, sliceNanos), nil
 }
 
@@ -146,6 +148,12 @@ func (s *Service) serveOutline(ctx context.Context, req *outlineRequest) (*outli
 	}
 	if err := s.addSpared(ctx, &d.image, req.Group, req.Index, sel.IDs, 0); err != nil {
 		return nil, err
+	}
+	if req.From == 0 && s.Control.Topology().Has(cluster.Version8) {
+		if d.image.Lost, err = s.readLost(ctx, req.Group, req.Index, req.Generation); err != nil {
+			return nil, err
+		}
+		d.image.Lost = slices.DeleteFunc(d.image.Lost, func(l retention.Lost) bool { return l.Unnamed() || !req.Share.has(l.Series) })
 	}
 	reply.Image = d.image
 	for _, id := range slices.SortedFunc(maps.Keys(d.files), cluster.CompareFileIDs) {

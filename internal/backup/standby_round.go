@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -53,10 +54,12 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 	if b.Mark().Source == sb.LastShown().Source {
 		goal.Clock = max(goal.Clock, sb.Shown.Clock)
 	}
-	if slices.ContainsFunc(b.Groups, func(g archive.Group) bool { return g.HoldsExpiry }) {
+	if holds, err := f.mayHoldExpiry(ctx, a, b); err != nil {
+		return err
+	} else if holds {
 		goal.Clock = cluster.HeldClock
 	}
-	return f.attempt(ctx, a, sb, beside{b.Mark(), b.Told(), b.UnfinishedRenames()}, func(round *cluster.Round) matchRequest {
+	return f.attempt(ctx, a, sb, beside{b, b.Mark(), b.Told(), b.UnfinishedRenames()}, func(round *cluster.Round) matchRequest {
 		if round.Goal.Backup != b.ID {
 			round.Goal, round.Strayed = goal, round.Goal.Backup != ""
 		}
@@ -64,9 +67,21 @@ func (f *follower) advance(ctx context.Context, a *action, sb *cluster.Standby, 
 	})
 }
 
+// mayHoldExpiry reports whether some of a backup's points may wait for their statistics. One of release 0.7.0 does not say.
+func (f *follower) mayHoldExpiry(ctx context.Context, a *action, b *archive.Backup) (bool, error) {
+	if slices.ContainsFunc(b.Groups, func(g archive.Group) bool { return g.HoldsExpiry }) {
+		return true, nil
+	}
+	if b.RecordsLost() || b.Version < cluster.Version7 || len(b.Retention) == 0 || !f.Control.Topology().Has(cluster.Version8) {
+		return false, nil
+	}
+	image, err := archive.ReadImage(ctx, a.store, b.Image(registry.Group), b.Shape(registry.Group))
+	return err == nil && image.HasRules(), err
+}
+
 // retreat undoes an unfinished round. It needs no store.
 func (f *follower) retreat(ctx context.Context, a *action, sb *cluster.Standby) error {
-	return f.attempt(ctx, a, sb, beside{sb.LastShown(), sb.Round.Metadata, f.Control.Topology().Renames}, func(round *cluster.Round) matchRequest {
+	return f.attempt(ctx, a, sb, beside{nil, sb.LastShown(), sb.Round.Metadata, f.Control.Topology().Renames}, func(round *cluster.Round) matchRequest {
 		round.Goal, round.Strayed = sb.Shown, true
 		want := side{Edition: round.Goal, Cut: round.Cut, Generation: round.Generation}
 		want.Edition.Backup = ""
@@ -74,8 +89,9 @@ func (f *follower) retreat(ctx context.Context, a *action, sb *cluster.Standby) 
 	})
 }
 
-// beside is what the topology takes from a round's goal, beside its edition.
+// beside is what a round takes from its goal, beside the edition.
 type beside struct {
+	backup  *archive.Backup // nil in a retreat
 	mark    cluster.BackupMark
 	told    *cluster.Metadata
 	renames []cluster.Rename
@@ -117,7 +133,7 @@ func (f *follower) attempt(ctx context.Context, a *action, sb *cluster.Standby, 
 	if req.Ticket = a.ticket; !round.Strayed {
 		req.Have.Edition = sb.Shown
 	}
-	if err := f.matchAll(ctx, a, sb.Epoch, req); err != nil {
+	if err := f.matchAll(ctx, a, sb.Epoch, req, with.backup); err != nil {
 		return err
 	}
 	_, err = f.editStandby(ctx, sb, func(t *cluster.Topology, next *cluster.Standby) {
@@ -138,7 +154,7 @@ func (s *Service) ownSide(ctx context.Context) (side, error) {
 	return side{Cut: cut, Generation: t.Generation()}, err
 }
 
-func (f *follower) matchAll(ctx context.Context, a *action, epoch uint64, common matchRequest) error {
+func (f *follower) matchAll(ctx context.Context, a *action, epoch uint64, common matchRequest, b *archive.Backup) error {
 	closed := state.StandbyFence(epoch, true)
 	opened := closed
 	opened.Open, opened.Node = true, f.Net.Self()
@@ -174,6 +190,11 @@ func (f *follower) matchAll(ctx context.Context, a *action, epoch uint64, common
 	}
 	if err := cmp.Or(failures...); err != nil {
 		return err
+	}
+	if b != nil && f.Control.Topology().Has(cluster.Version8) {
+		if err := (&lossTeller{action: a, backup: b, by: common.By}).tellUnrecorded(ctx); err != nil {
+			return err
+		}
 	}
 	_, err = a.fence(ctx, closed)
 	return err

@@ -32,7 +32,7 @@ type plan struct {
 	image     *archive.Image
 	selectors []selector.Selector
 	steps     [][]*archive.File  // those that can be adopted come first
-	spared    []retention.Spared // they and what is left to rules are one more step, if there are any
+	spared    []retention.Spared // if there are any, they are one more step
 	adoptable int
 	defined   bool // the group has the image's series under their IDs
 	bytes     int64
@@ -44,9 +44,6 @@ func newPlan(image *archive.Image, req *stepRequest) (*plan, error) {
 		return nil, err
 	}
 	p := &plan{image: image, selectors: selectors}
-	if req.Recheck {
-		return p, nil
-	}
 	wanted := map[uint32]bool{}
 	for i := range image.Series {
 		wanted[image.Series[i].ID] = p.wants(image.Series[i].Name)
@@ -67,7 +64,7 @@ func newPlan(image *archive.Image, req *stepRequest) (*plan, error) {
 	p.addSteps(whole)
 	p.adoptable = len(p.steps)
 	p.addSteps(others)
-	if p.spared = p.wanted(image.Spared, req); len(p.spared) > 0 || !req.Verify && len(image.Traces)+len(image.Erased) > 0 {
+	if p.spared = p.wantedSpared(req); len(p.spared) > 0 {
 		p.steps = append(p.steps, nil)
 	}
 	return p, nil
@@ -88,7 +85,7 @@ func (p *plan) addSteps(files []*archive.File) {
 }
 
 func (req *stepRequest) planKey() string {
-	return fmt.Sprintf("%d %d %v %v %v %d %q %d %d", req.Ticket.ClusterID, req.Group, req.Entry, req.Verify, req.Recheck, req.Run, req.Selectors, req.First, req.Last)
+	return fmt.Sprintf("%d %d %v %v %d %q %d %d", req.Ticket.ClusterID, req.Group, req.Entry, req.Verify, req.Run, req.Selectors, req.First, req.Last)
 }
 
 // planOf keeps a plan from one step to the next. The first step always reads the image, so that it is checked.
@@ -145,7 +142,7 @@ func (s *Service) serveStep(ctx context.Context, req *stepRequest) (*stepReply, 
 	}
 	p, err := s.planOf(ctx, req)
 	if archive.IsDamage(err) {
-		return &stepReply{Problems: []string{fmt.Sprintf("%v: it lists the %d series of group %d", err, req.Entry.Series, req.Group)}}, nil
+		return &stepReply{Unlisted: true, Problems: []string{fmt.Sprintf("%v: it lists the %d series of group %d", err, req.Entry.Series, req.Group)}}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -172,9 +169,6 @@ type step struct {
 }
 
 func (st *step) run(ctx context.Context) error {
-	if st.req.Recheck {
-		return st.recheckRestored(ctx)
-	}
 	if st.req.Step == 0 {
 		st.reply.TotalBytes = st.plan.bytes
 		// A live cluster's IDs are its own.
@@ -199,7 +193,7 @@ func (st *step) run(ctx context.Context) error {
 		if adopted, err := st.adopt(ctx); adopted || err != nil {
 			return err
 		}
-		st.reply.Problems = nil // they will be found again
+		st.reply.Problems, st.reply.Lacking = nil, nil // they will be found again
 	}
 	return st.eachFile(ctx, st.rewrite)
 }
@@ -221,6 +215,7 @@ func (st *step) eachFile(ctx context.Context, do func(ctx context.Context, i int
 		st.mu.Lock()
 		defer st.mu.Unlock()
 		if archive.IsDamage(err) {
+			st.reply.Lacking = append(st.reply.Lacking, st.files[i].Ref.ID)
 			st.reply.Problems = append(st.reply.Problems, fmt.Sprintf("%v: %s", archive.AsDamage(err), st.plan.image.Describe(st.files[i])))
 		} else if err != nil && first == nil {
 			first = err

@@ -14,22 +14,22 @@ import (
 // contents says what a backup has beside the groups' own state. Until the cluster version rises, the release before must be able to
 // restore, verify and follow it.
 type contents struct {
-	version     cluster.Version // the cluster's
-	dueBy       int64           // the clock of Image.Due, or zero for none
-	leftToRules bool
+	version cluster.Version // the cluster's
+	dueBy   int64           // the clock of Image.Due, or zero for none
+	lost    bool            // the record of lost spans, and whether points wait for their statistics
 }
 
 func contentsAt(version cluster.Version, taken int64) contents {
-	c := contents{version: version, leftToRules: version >= cluster.Version8}
+	c := contents{version: version, lost: version >= cluster.Version8}
 	if version >= cluster.Version7 {
 		c.dueBy = taken
 	}
 	return c
 }
 
-// mark completes the version of an image's entry, and fails if the cluster has not reached that.
+// mark completes an image's entry, and fails if that needs a version which the cluster has not reached.
 func (c contents) mark(entry *archive.Group, image *archive.Image) error {
-	if c.leftToRules && (entry.HoldsExpiry || image.HasRules()) { // an older release would run those rules without knowing what is lost
+	if entry.RecordsLost = c.lost; c.lost && (entry.HoldsExpiry || image.HasRules()) { // an older release would run those rules without knowing what is lost
 		entry.Version = cluster.Version8
 	}
 	if entry.Version > c.version {

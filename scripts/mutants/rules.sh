@@ -30,18 +30,13 @@ mutant rules-standby-due model/cluster/standby.go ' && e.Clock != HeldClock' '' 
 mutant rules-lag storage/state/watch_left.go 'from = min(from, s.watches.lags[at].From)' '_ = at' "${left[@]}"
 mutant rules-erased-index storage/state/watch_left.go 'e.Until != 0 && !s.readable(0, e.Until)' 'e.Until != 0' "${left[@]}"
 mutant rules-erased-begin storage/state/watch.go 'w.recheck(s.watches.erasedAt(s.Applied))' '' "${deleted[@]}"
-mutant rules-erased-standby backup/rules.go 'left.erased = append(left.erased, image.Erased...)' '' "${deleted[@]}"
 mutant rules-trace-death storage/state/spared_orphans.go 's.leaveTrace(r)' '' "${final[@]}"
 mutant rules-trace-delete storage/state/watch_marks.go ' || s.sparings.now(r.id).Value.Within(first, last)' '' "${final[@]}"
 mutant rules-trace-transfer storage/home/transfer_give.go 'page.Traces = ' '_ = ' "${final[@]}"
-mutant rules-trace-restore backup/rules.go 'st.plan.wanted(image.Traces, req)' 'nil' "${backed_up[@]}"
-mutant rules-trace-standby backup/rules.go 'Values: m.left.traces' 'Values: nil' "${backed_up[@]}"
-mutant rules-trace-rename tools/rename/run.go 'j.moveSpared(ctx, step, dueBy, true)' 'error(nil)' ./internal/e2e -run TestARenameKeepsAWindowFinal
 mutant rules-trace-spent rules/statistics.go 'r.dropSpentTracesOn(ctx, batch)' 'error(nil)' "${final[@]}"
 mutant rules-trace-sweep rules/group.go 'g.sweepTraces(ctx)' '' ./internal/sim/promises -run TestADeadDeviceLeavesTheIndex
 mutant rules-placed storage/state/watch_regroup.go 'homes.Placed != nil {' 'false {' ./internal/sim/promises -run TestRulesFindEveryDevice
 mutant rules-starved rules/order.go 'o.round%2 == 0' 'false' ./internal/rules
 mutant rules-clash rules/record.go 'recordTries = 4' 'recordTries = 1' ./internal/sim/promises -run TestARuleOutlastsAClash
 mutant rules-alerts-first rules/handover.go 'if g.Holding.Open &&' 'if false &&' ./internal/sim/promises -run TestAnAlertClosesOnTime
-mutant rules-after-undo backup/restore.go '!a.Control.Topology().HasRules' 'true' ./internal/sim/promises -run TestUndoingADeleteLeavesNoOutdatedResults
 mutant rules-handed-end storage/state/watch_regroup.go 'From: g.Holding.Since' 'From: w.horizon' ./internal/sim/promises -run TestAnEpisodeThatEndsBeforeItsHandOver

@@ -18,7 +18,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/retention"
-	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/store"
@@ -39,7 +38,7 @@ func (m *Image) Encode() ([]byte, Group) {
 	for _, it := range slices.Concat(m.Registry...) {
 		g.RegistryIndex = max(g.RegistryIndex, it.Version)
 	}
-	if m.needsVersion8() {
+	if len(m.Lost) > 0 {
 		g.Version = cluster.Version8
 	} else if m.needsVersion7() {
 		g.Version = cluster.Version7
@@ -53,8 +52,6 @@ func (m *Image) needsVersion7() bool {
 	hasRevocations := len(m.Registry) > int(registry.Grants) && slices.ContainsFunc(m.Registry[registry.Grants], registry.Item.IsRevocation)
 	return m.HasWideSlices() || m.HasNewSlices() || hasMarkers || len(m.Spared)+len(m.Due) > 0 || hasRevocations || m.HasRules()
 }
-
-func (m *Image) needsVersion8() bool { return len(m.Traces)+len(m.Erased) > 0 }
 
 // HasRules reports whether the image has the table of rules.
 func (m *Image) HasRules() bool { return len(m.Registry) > int(registry.Rules) }
@@ -127,15 +124,8 @@ func DecodeImage(data []byte, shape Shape) (*Image, error) {
 			return nil, fmt.Errorf("the spared value of %.200v is malformed", one.Series)
 		}
 	}
-	for _, one := range m.Traces {
-		if !soundName(one.Series) || !one.Value.Has {
-			return nil, fmt.Errorf("the trace of %.200v is malformed", one.Series)
-		}
-	}
-	for _, g := range m.Erased {
-		if g.Holding != (rule.Holding{}) || slices.ContainsFunc(g.Names, func(name string) bool { return !soundName(series.Series{Name: name, Device: g.Device}) }) {
-			return nil, fmt.Errorf("the erasures of %.200q are malformed", g.Device)
-		}
+	if err := m.checkLost(shape); err != nil {
+		return nil, err
 	}
 	ids := make(map[cluster.FileID]bool, len(m.Files))
 	for i := range m.Files {

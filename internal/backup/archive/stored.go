@@ -5,7 +5,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/retention"
-	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -23,9 +22,8 @@ type Image struct {
 	// Spared are the values that outlast their expired points. Due take their places once the backup's rules have
 	// expired all that is due at the time that it was taken, as a standby's do.
 	Spared, Due []retention.Spared
-	// Traces tell rules which windows are final, and Erased where their results may be out of date although no point is left.
-	Traces []retention.Spared
-	Erased []rule.Given
+	// Lost has the records of lost spans, also of series that have no points left. Read it with Backup.LostIn.
+	Lost []retention.Lost
 }
 
 // DeleteID is a delete that a repeat must not apply again.
@@ -76,4 +74,6 @@ type Group struct {
 	Version cluster.Version `json:"cluster_version,omitempty"`
 	// HoldsExpiry says that some of its points may be older than their retention, and have yet to get their statistics.
 	HoldsExpiry bool `json:"holds_expiry,omitempty"`
+	// RecordsLost says that its image has all its lost spans, as it does from cluster.Version8 on.
+	RecordsLost bool `json:"records_lost,omitempty"`
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/retention"
-	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -232,8 +231,8 @@ func (z *File) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, z.ImageBytes)
 	o = msgp.AppendUint64(o, z.ImageChecksum)
 	o = msgp.AppendInt64(o, z.Series)
@@ -249,6 +248,7 @@ func (z *Group) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.HoldsExpiry)
+	o = msgp.AppendBool(o, z.RecordsLost)
 	return
 }
 
@@ -353,6 +353,14 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecordsLost, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordsLost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -367,15 +375,15 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Group) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.Version.Msgsize() + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + z.Version.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Image) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
 	for za0001 := range z.Series {
 		o, err = z.Series[za0001].MarshalMsg(o)
@@ -431,19 +439,11 @@ func (z *Image) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Traces)))
-	for za0009 := range z.Traces {
-		o, err = z.Traces[za0009].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
+	for za0009 := range z.Lost {
+		o, err = z.Lost[za0009].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Traces", za0009)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Erased)))
-	for za0010 := range z.Erased {
-		o, err = z.Erased[za0010].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Erased", za0010)
+			err = msgp.WrapError(err, "Lost", za0009)
 			return
 		}
 	}
@@ -622,39 +622,18 @@ func (z *Image) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0010 uint32
 		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Traces")
+			err = msgp.WrapError(err, "Lost")
 			return
 		}
-		if cap(z.Traces) >= int(zb0010) {
-			z.Traces = (z.Traces)[:zb0010]
+		if cap(z.Lost) >= int(zb0010) {
+			z.Lost = (z.Lost)[:zb0010]
 		} else {
-			z.Traces = make([]retention.Spared, zb0010)
+			z.Lost = make([]retention.Lost, zb0010)
 		}
-		for za0009 := range z.Traces {
-			bts, err = z.Traces[za0009].UnmarshalMsg(bts)
+		for za0009 := range z.Lost {
+			bts, err = z.Lost[za0009].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Traces", za0009)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Erased")
-			return
-		}
-		if cap(z.Erased) >= int(zb0011) {
-			z.Erased = (z.Erased)[:zb0011]
-		} else {
-			z.Erased = make([]rule.Given, zb0011)
-		}
-		for za0010 := range z.Erased {
-			bts, err = z.Erased[za0010].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Erased", za0010)
+				err = msgp.WrapError(err, "Lost", za0009)
 				return
 			}
 		}
@@ -703,12 +682,8 @@ func (z *Image) Msgsize() (s int) {
 		s += z.Due[za0008].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0009 := range z.Traces {
-		s += z.Traces[za0009].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0010 := range z.Erased {
-		s += z.Erased[za0010].Msgsize()
+	for za0009 := range z.Lost {
+		s += z.Lost[za0009].Msgsize()
 	}
 	return
 }

@@ -484,8 +484,11 @@ func TestARenameChangesNoFinalStatistic(t *testing.T) {
 			pick := leaders.SparedRequest{Selectors: old, First: math.MinInt64, Last: math.MaxInt64}
 			if record(false); (seed-1)/3%2 == 1 {
 				r.keepPlant(0)
-				r.surely(func(ctx context.Context, n *node.Node) error { return n.Leaders.SendTraces(ctx, pick, renaming) })
 			}
+			r.surely(func(ctx context.Context, n *node.Node) error {
+				_, err := n.Leaders.SendLost(ctx, 0, pick, renaming)
+				return err
+			})
 			copyStatisticsIf(seed%3 == 0)
 			r.put("a", 1, hours[1]+int64(30*time.Minute), 10*time.Minute, slices.Repeat([]float64{1}, 15)...)
 			r.Sleep(time.Minute)

@@ -12,9 +12,12 @@ import (
 
 // What would stop a rename before some points expire stops it afterwards too. A spared value counts as the point that it was.
 
-// moveOfSpared returns a Move with no points and no To.
+// moveOfSpared returns a Move with no points and no To, which spans all that its series is known to have lost.
 func moveOfSpared(v client.Spared) *Move {
 	m := &Move{From: v.Series, First: v.T, Last: v.T}
+	if v.First != nil {
+		m.First = min(*v.First, v.T)
+	}
 	switch {
 	case v.Text != nil:
 		m.value = &point{t: v.T, text: *v.Text}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/client"
@@ -46,7 +47,7 @@ type Move struct {
 	value  *point // of a Move that stands for a spared value, if the cluster tells it
 	spared *Move  // in a span to compare, the one that stands for its old series' value
 
-	keep int64 // the age at which points expire under both names, or zero
+	keep int64 // the age at which its points expire, unless the new name would keep them for ever or for less
 	due  bool  // all its points have that age
 	// If it has been copied, the new series may have its points up to copiedTo.
 	copied   bool
@@ -97,7 +98,9 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (*Plan, error
 	for _, m := range moves {
 		devices[m] = keyOf(m.From).Device
 	}
-	slices.SortStableFunc(moves, func(a, b *Move) int { return cmp.Or(cmp.Compare(a.keep, b.keep), cmp.Compare(devices[a], devices[b])) })
+	slices.SortStableFunc(moves, func(a, b *Move) int { // points that expire go first, and so before the results that outlast them
+		return cmp.Or(cmp.Compare(cmp.Or(a.keep, math.MaxInt64), cmp.Or(b.keep, math.MaxInt64)), cmp.Compare(devices[a], devices[b]))
+	})
 	return &Plan{Moves: moves, Spared: len(OfPoints(spared)), Field: field}, nil
 }
 

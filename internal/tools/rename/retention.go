@@ -13,7 +13,7 @@ import (
 )
 
 // Each group moves its cut-offs at its own moments, so an old series may still show points that the new one refuses. A rename
-// reads no clock: it asks how far the foremost group has come, and leaves the points that are then due under both names to expire.
+// reads no clock: it asks how far the foremost group has come, and leaves out the points that are then due under the old name.
 
 // lookupMoves keeps a request small, though its labels may be long.
 const lookupMoves = 100
@@ -59,7 +59,7 @@ func (c *Change) checkRetention(ctx context.Context, moves []*Move) error {
 func (m *Move) noteRetention(reached, old, next int64) error {
 	cutoff := retention.CountBack(reached, next)
 	if old != 0 && old <= next {
-		m.keep, m.due = next, m.Last < cutoff
+		m.keep, m.due = old, m.Last < retention.CountBack(reached, old)
 	} else if m.First < cutoff {
 		return fmt.Errorf("retention would drop the points of %s before %s: change its rule, or move only later ones with --start",
 			m.To, client.At(time.Unix(0, cutoff)))

@@ -15,7 +15,7 @@ func TestAMoveIsRefusedOrDueAsItsPointsAre(t *testing.T) {
 		m.Last = m.First + rng.Int64N(20)
 		isStricter, loses, due := next != 0 && (old == 0 || next < old), false, true
 		for at := m.First; at <= m.Last; at++ {
-			loses, due = loses || drops(next, at), due && drops(old, at) && drops(next, at)
+			loses, due = loses || drops(next, at), due && drops(old, at) && next >= old
 		}
 		err := m.noteRetention(reached, old, next)
 		if (err != nil) != (isStricter && loses) || err == nil && m.due != due {

@@ -21,6 +21,8 @@ const (
 	stepPoints, stepSeries = 16 << 20, 200
 	// tries bounds the attempts at a step of one series, while points keep coming between its own.
 	tries = 8
+	// statisticsTime is how long a step waits for rules, which follow any point within a minute.
+	statisticsTime, waitingLook = 90 * time.Second, 500 * time.Millisecond
 )
 
 // Job carries out a plan.
@@ -29,8 +31,9 @@ type Job struct {
 	Change  *Change // that made the plan
 	// Progress, if set, is told how many points have moved.
 	Progress func(points int64)
-	// StepPoints lets tests take small steps.
+	// StepPoints and Patience let tests take small steps, and wait less for rules.
 	StepPoints int64
+	Patience   time.Duration
 
 	Moved int64
 	// Spared counts the values that have moved although their points had expired.
@@ -40,44 +43,80 @@ type Job struct {
 // errOvertaken ends a turn whose copy or erasure was refused, as others no longer wait for it.
 var errOvertaken = errors.New("the cluster keeps losing touch with this command")
 
-// Run uses up the moves. After an error it has lost nothing.
-func (j *Job) Run(ctx context.Context, moves []*Move) error {
-	for overtaken := 0; len(moves) > 0; {
-		err := j.Cluster.BetweenDeletes(ctx, func(ctx context.Context) (err error) {
-			moves, err = j.turn(ctx, moves)
-			return err
-		})
-		if overtaken++; err == nil {
-			overtaken = 0
-		} else if !errors.Is(err, errOvertaken) || overtaken == tries {
-			return err
-		}
-	}
-	return j.Cluster.BetweenDeletes(ctx, func(ctx context.Context) error {
-		kept, err := j.Change.lookUp(ctx, nil)
-		if err != nil {
-			return err
-		}
-		if err := j.moveSpared(ctx, nil, kept.Reached, true); err != nil {
-			return err
-		}
-		return j.moveSpared(ctx, nil, kept.Reached, false)
-	})
+// waitingError ends a turn that would leave out points whose statistics are not stored. Rules write only between turns.
+type waitingError struct{ series string }
+
+func (e waitingError) Error() string {
+	return fmt.Sprintf("%s has points that are too old to move, and that wait for their statistics: see `shardline rule list`, or keep them for longer", e.series)
 }
 
-// moveSpared takes the devices of some moves, or else all. A device keeps its spared values only while it has points, so that
-// must come between the copy of a step and its erasure. Their times go ahead of the copy, for the sake of rules.
-func (j *Job) moveSpared(ctx context.Context, step []*Move, dueBy int64, ahead bool) error {
-	if !j.Change.Markers || ahead && !j.Change.Losses {
-		return nil
+// Run uses up the moves. After an error it has lost nothing.
+func (j *Job) Run(ctx context.Context, moves []*Move) error {
+	for overtaken, waited, ended := 0, time.Duration(0), false; !ended; {
+		err := j.Cluster.BetweenDeletes(ctx, func(ctx context.Context) (err error) {
+			if len(moves) > 0 {
+				moves, err = j.turn(ctx, moves)
+				return err
+			}
+			err = j.moveRest(ctx)
+			ended = err == nil
+			return err
+		})
+		_, isWaiting := errors.AsType[waitingError](err)
+		switch {
+		case err == nil:
+			overtaken, waited = 0, 0
+		case isWaiting && waited < cmp.Or(j.Patience, statisticsTime) && sched.Sleep(ctx, sched.Real, waitingLook) == nil:
+			waited += waitingLook
+		case errors.Is(err, errOvertaken) && overtaken+1 < tries:
+			overtaken++
+		default:
+			return err
+		}
 	}
+	return nil
+}
+
+// moveRest is for the series that have no points.
+func (j *Job) moveRest(ctx context.Context) error {
+	kept, err := j.Change.lookUp(ctx, nil)
+	if err != nil {
+		return err
+	}
+	expired := j.expiredOf(nil, kept.Reached)
+	if err := j.sendLost(ctx, expired); err != nil {
+		return err
+	}
+	return j.moveSpared(ctx, expired)
+}
+
+// expiredOf picks what has expired on the devices of some moves, or else on all, or will have by a time.
+func (j *Job) expiredOf(step []*Move, dueBy int64) client.SparedMove {
 	var devices []map[string]string
 	for _, m := range step {
 		devices = append(devices, m.From.Labels)
 	}
-	move := j.Change.sparedMove(slices.CompactFunc(devices, maps.Equal), dueBy)
-	move.Ahead = ahead
-	moved, err := j.Cluster.MoveSpared(ctx, move)
+	return j.Change.sparedMove(slices.CompactFunc(devices, maps.Equal), dueBy)
+}
+
+// sendLost comes before the copy of a step, so that no rule takes a part of a window for the whole.
+func (j *Job) sendLost(ctx context.Context, expired client.SparedMove) error {
+	if !j.Change.Losses {
+		return nil
+	}
+	waiting, err := j.Cluster.SendLost(ctx, expired)
+	if waiting != "" {
+		return waitingError{waiting}
+	}
+	return err
+}
+
+// moveSpared comes between the copy of a step and its erasure, since a device keeps its spared values only while it has points.
+func (j *Job) moveSpared(ctx context.Context, expired client.SparedMove) error {
+	if !j.Change.Markers {
+		return nil
+	}
+	moved, err := j.Cluster.MoveSpared(ctx, expired)
 	j.Spared += moved
 	return err
 }
@@ -162,7 +201,8 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 	if first > last {
 		return last, tally{}, nil
 	}
-	if err := j.moveSpared(ctx, step, dueBy, true); err != nil {
+	expired := j.expiredOf(step, dueBy)
+	if err := j.sendLost(ctx, expired); err != nil {
 		return 0, tally{}, err
 	}
 	var sources, targets []client.Series
@@ -199,7 +239,7 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 	if _, failure := writer.Close(); err != nil || failure != nil {
 		return 0, tally{}, cmp.Or(err, explainRefusal(failure))
 	}
-	if err := j.moveSpared(ctx, step, dueBy, false); err != nil {
+	if err := j.moveSpared(ctx, expired); err != nil {
 		return 0, tally{}, err
 	}
 	erase.Start, erase.End, erase.UnchangedSince = client.At(time.Unix(0, first)), client.At(time.Unix(0, last+1)), in.Snapshot
