@@ -43,7 +43,7 @@ type CopyOptions struct {
 // after others were written, it ends the output so that a reader fails too.
 func (c *Client) Copy(ctx context.Context, w io.Writer, q Query, opts CopyOptions) error {
 	p, out := q.pager(), &joiner{to: w, format: opts.Format, timeHeading: timeHeadingOf(q)}
-	p.sameColumns = opts.Format >= FlatCSV
+	p.sameColumns = opts.Format != JSON
 	if opts.Format < FlatCSV {
 		p.step = 0 // these have each series once
 	}
@@ -197,7 +197,7 @@ func (j *joiner) joinArrow(page []byte) error {
 	return in.Err()
 }
 
-var errOtherColumns = errors.New("only some pages of the answer have text, so their columns differ: ask for numbers and text apart, or for a flat table of the type all")
+var errOtherColumns = errors.New("only some pages of the answer have text, so their columns differ: ask for numbers and text apart, or for the type all")
 
 func (j *joiner) close() (err error) {
 	switch {

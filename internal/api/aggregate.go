@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -204,15 +205,26 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 		return withUnreachable(err, &req.Scope)
 	}
 	setSpentHeaders(w.Header(), answer.Snapshot, answer.Cost, time.Since(start))
+	answer.WithText = body.typeHasText()
 	if opts := tableOf(r); opts != nil {
-		table := flat.OfAggregates(answer, body.typeHasText())
-		if opts.wide && (body.Type == "all" || flat.HasBothKinds(table.Series)) {
-			table = table.KindsApart()
-		}
-		return s.sendFlat(w, opts, table, answer.Release)
+		return s.sendFlat(w, opts, flatAggregates(answer, req.Kinds, body.Type, opts.wide), answer.Release)
 	}
 	sendTable(s, w, answer, len(answer.T), chartjson.WriteAggregates, arrowio.WriteAggregates, answer.Release)
 	return nil
+}
+
+// flatAggregates returns a table in which no cell of text can pass for one of numbers. stated is the request's type.
+func flatAggregates(a *chart.Aggregates, kinds series.Kinds, stated string, wide bool) *flat.Table {
+	table := flat.OfAggregates(a)
+	hasText := slices.ContainsFunc(table.Series, func(s series.Series) bool { return series.IsText(s.Name) })
+	switch {
+	case stated == "text":
+	case wide && (stated == "all" || table.KindsCollide()):
+		return table.KindsApart()
+	case !wide && !a.Functions.ShowKind() && (hasText || a.WithText || kinds == series.NumbersElseText): // whose pages need the same columns
+		return table.WithTypes()
+	}
+	return table
 }
 
 // sendTable sends an answer of so many rows, as JSON or as Arrow.

@@ -55,8 +55,9 @@ func (s *server) states(w *response, r *http.Request) error {
 		return withUnreachable(err, &req.Scope)
 	}
 	setSpentHeaders(w.Header(), answer.Snapshot, answer.Cost, time.Since(start))
+	answer.WithText = body.typeHasText()
 	if opts := tableOf(r); opts != nil {
-		return s.sendFlat(w, opts, flat.OfStates(answer, body.typeHasText()), answer.Release)
+		return s.sendFlat(w, opts, flat.OfStates(answer), answer.Release)
 	}
 	sendTable(s, w, answer, len(answer.V), chartjson.WriteStates, arrowio.WriteStates, answer.Release)
 	return nil

@@ -54,7 +54,7 @@ func TestAWordMarksAnOutageInEveryInterface(t *testing.T) {
 			{"aggregate", `"series":["wind"],"functions":["count"],"bins":{"of":"power","width":1}`, `"bin":[4],"count":[1]}]`},
 			{"chart", `"series":[{"name":"x","expr":"power * wind","devices":"{turbine='T1'}"}],"start":0,"end":100`, `"t":[0,60,80],"v":[4,2,4]`},
 			{"table/export.csv", t1, "80Z,2.0,float,\npower,farm,m,T1,1970-01-01T00:00:00.000000020Z,,text,Bad\n"},
-			{"table/aggregate.csv", t1 + held + `["coverage"],"type":"all"`, "Z\",0.5\npower,farm,m,T1,\"1970-01-01T00:00:00Z\",0.5\n"},
+			{"table/aggregate.csv", t1 + held + `["coverage"],"type":"all"`, "Z\",0.5,number\npower,farm,m,T1,\"1970-01-01T00:00:00Z\",0.5,text\n"},
 			{"table/aggregate.csv?wide=true", t1 + held + `["coverage"],"type":"all","end":95`, "Z,0.5263157894736842,0.47368421052631576\n"},
 		})
 		const ofT1, windows = ` FROM m WHERE turbine = 'T1'`, ` AND time >= 0 AND time < 100 GROUP BY time(20ns)`

@@ -59,6 +59,11 @@ func (f *folding) checkScanned(ctx context.Context, listed []summand) error {
 		}
 		all = append(all, one)
 	}
+	if f.plan.HasCoverage() && f.plan.Merges() { // those count with a share of 0
+		for _, s := range f.scan.namedInVain() {
+			all = append(all, summand{Series: s})
+		}
+	}
 	if len(all) == len(listed) {
 		return nil
 	}
@@ -70,7 +75,7 @@ func (f *folding) listSummands(ctx context.Context) (all []summand, err error) {
 	scope := f.q.scope
 	var found []series.Series
 	if len(scope.Selectors) > 0 {
-		found, err = f.q.listNumbers(ctx, scope.Selectors, scope.Start)
+		found, err = f.q.listSince(ctx, scope.Selectors, scope.Start, series.OnlyNumbers)
 	}
 	brings := scan.Matcher(scope.Selectors, scope.Exact)
 	f.plan.Holds = map[string]int64{}
@@ -87,9 +92,9 @@ func (f *folding) listSummands(ctx context.Context) (all []summand, err error) {
 	return all, err
 }
 
-// listNumbers returns the series of numbers that have a point from a time up to the range's end.
-func (q *query) listNumbers(ctx context.Context, selectors []string, first int64) ([]series.Series, error) {
-	return q.listBetween(ctx, selectors, first, q.spec.Last(), series.OnlyNumbers, chart.Reduction{}, math.MaxInt32)
+// listSince returns the series of some kinds that have a point from a time up to the range's end.
+func (q *query) listSince(ctx context.Context, selectors []string, first int64, kinds series.Kinds) ([]series.Series, error) {
+	return q.listBetween(ctx, selectors, first, q.spec.Last(), kinds, chart.Reduction{}, math.MaxInt32)
 }
 
 // checkDevices refuses a total that could count one device twice, or whose lines could cross the time of another series.
@@ -113,21 +118,33 @@ func (f *folding) checkDevices(ctx context.Context, all []summand, listed bool) 
 	if len(exposed) == 0 {
 		return nil
 	}
-	candidates := names
-	if scope := f.q.scope; !listed || len(scope.Exact) > 0 || !bringTwins(scope.Selectors, labels) {
-		first := scope.Start
-		if p.Previous { // a twin's earlier point would have ended the value that is carried in
-			first = math.MinInt64
-		}
-		var err error
-		if candidates, err = f.q.listNumbers(ctx, []string{twinSelector(labels, exposed)}, first); err != nil {
-			return err
-		}
+	var numbers []series.Series
+	if scope := f.q.scope; listed && len(scope.Exact) == 0 && bringTwins(scope.Selectors, labels) {
+		numbers = names
 	}
-	if candidates = labels.LikelyTwins(exposed, candidates); len(candidates) == 0 {
-		return nil
+	candidates, err := f.listCandidates(ctx, twinSelector(labels, exposed), numbers)
+	if candidates = labels.LikelyTwins(exposed, candidates); err != nil || len(candidates) == 0 {
+		return err
 	}
 	return f.checkTwins(all, labels.TwinsAmong(candidates))
+}
+
+// listCandidates returns the series of a selector that matter as twins. numbers, unless it is nil, has all of that kind.
+func (f *folding) listCandidates(ctx context.Context, text string, numbers []series.Series) ([]series.Series, error) {
+	first, kinds := f.q.scope.Start, series.NumbersAndText
+	if f.plan.Previous { // a twin's earlier point would have ended the value that is carried in
+		first = math.MinInt64
+	}
+	switch {
+	case numbers != nil && !f.plan.EndsAtText():
+		return numbers, nil
+	case numbers != nil:
+		kinds = series.OnlyText
+	case !f.plan.EndsAtText():
+		kinds = series.OnlyNumbers
+	}
+	found, err := f.q.listSince(ctx, []string{text}, first, kinds)
+	return append(found, numbers...), err
 }
 
 // bringTwins reports whether some selectors bring all twins of each series that they bring, as they ask only about what twins share.
@@ -148,17 +165,22 @@ func bringTwins(selectors []string, labels fold.DeviceLabels) bool {
 // checkTwins looks at each set of twins once. If one of them has been parted from no other, they are all together.
 func (f *folding) checkTwins(all []summand, twins *fold.Twins) error {
 	type set struct {
-		formula *scan.Item
-		key     string
+		formula   *scan.Item
+		name, key string
 	}
 	groupOf, together := f.plan.Grouper(), map[set]bool{}
 	for _, s := range all {
 		for i := 0; i < len(s.stored) && !s.limited; i++ {
-			of := set{s.formula, twins.KeyOf(s.stored[i])}
+			of := set{s.formula, s.stored[i].Name, twins.KeyOf(s.stored[i])}
 			if together[of] {
 				continue
 			}
-			if err := twins.Check(s.stored[i], f.partedFrom(s, groupOf)); err != nil {
+			parted := f.partedFrom(s, groupOf)
+			err := twins.Check(s.stored[i], func(twin series.Series) bool {
+				twin.Name = s.stored[i].Name // one that has only the other kind is in no total with it
+				return !twins.Has(twin) || parted(twin)
+			})
+			if err != nil {
 				return err
 			}
 			together[of] = true
@@ -173,7 +195,7 @@ func (f *folding) ungrouped() bool { return f.plan.Apart && !f.plan.Each }
 // partedFrom returns a function that reports whether a condition or the grouping has parted a series from a stored twin.
 func (f *folding) partedFrom(s summand, groupOf func(series.Series) series.Series) func(series.Series) bool {
 	return func(twin series.Series) bool {
-		if !s.brings(twin) || groupOf(series.Series{Name: s.Name, Device: twin.Device}) != groupOf(s.Series) {
+		if !s.brings(twin) && !s.brings(twin.Numbers()) || groupOf(series.Series{Name: s.Name, Device: twin.Device}) != groupOf(s.Series) {
 			return true
 		}
 		// Two twins in one total have been refused, so this one gave nothing. Either no value of it holds, or a condition left it out.

@@ -11,6 +11,7 @@ import (
 )
 
 // withoutYielding drops the lines of text that yield to numbers, where their fields have any at the snapshot.
+// A spared value counts, so that expiry does not turn a field of numbers into one of text.
 func (q *query) withoutYielding(ctx context.Context, lines []*scan.Line) ([]*scan.Line, error) {
 	var unknown []series.Series
 	for _, l := range lines {
@@ -24,7 +25,7 @@ func (q *query) withoutYielding(ctx context.Context, lines []*scan.Line) ([]*sca
 	found := map[series.Series]bool{}
 	err := q.about(nil, unknown, math.MinInt64, math.MaxInt64, func(sub *query) error {
 		sub.scope.Kinds = series.OnlyNumbers
-		groups, err := sub.resolve(ctx, wire.ResolveRequest{Names: math.MaxInt32}, unknown)
+		groups, err := sub.resolve(ctx, wire.ResolveRequest{Names: math.MaxInt32, Spared: true}, unknown)
 		for _, g := range groups {
 			for _, name := range g.Names {
 				found[name] = true

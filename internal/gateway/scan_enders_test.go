@@ -53,7 +53,7 @@ func (w *world) storeHolds() {
 			stored.Fields = append(stored.Fields, cluster.Field{Name: name, Hold: q.Hold})
 		}
 	}
-	w.topo.SetMetadata(stored.Fields, nil)
+	w.topo.SetMetadata(stored.Fields, []string{"id"})
 }
 
 func TestHeldValuesEqualTheModel(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 // WriteAggregates writes a row for each series: its name, its labels, and a list for each member of the JSON answer.
 func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
 	header := Header{Snapshot: a.Snapshot, Start: a.Start, End: a.End}
-	hasText := slices.ContainsFunc(a.Rows, isTextRow)
+	hasText := a.WithText || slices.ContainsFunc(a.Rows, isTextRow)
 	return writeRows(w, header, a.Rows, func(rows []chart.Row, add func(string, arrow.ArrayData)) { addAggregates(a, hasText, rows, add) })
 }
 

@@ -11,7 +11,7 @@ import (
 
 // WriteStates writes a row for each series: its name, its labels, and a list for each member of the JSON answer.
 func WriteStates(w io.Writer, a *chart.States) error {
-	hasText := slices.ContainsFunc(a.Rows, isTextRow)
+	hasText := a.WithText || slices.ContainsFunc(a.Rows, isTextRow)
 	return writeRows(w, Header{Snapshot: a.Snapshot, Start: a.Start, End: a.End}, a.Rows, func(rows []chart.Row, add func(string, arrow.ArrayData)) {
 		if a.Windowed {
 			add("t", list(timeList, gather(a.From, rows)))

@@ -55,8 +55,8 @@ func ofRows(snapshot string, rows []chart.Row) (t *Table, hasText bool) {
 }
 
 // OfAggregates has time or bin, and a column for each function. One that picks a point also has its time, and first and last their
-// text, if the answer has any or withText is set.
-func OfAggregates(a *chart.Aggregates, withText bool) *Table {
+// text, if the answer has any or is WithText.
+func OfAggregates(a *chart.Aggregates) *Table {
 	t, hasText := ofRows(a.Snapshot, a.Rows)
 	var cellsOf []func(chart.Row) Cells
 	add := func(c Column, cells func(chart.Row) Cells) {
@@ -80,7 +80,7 @@ func OfAggregates(a *chart.Aggregates, withText bool) *Table {
 			continue
 		}
 		add(Column{Name: f.String()}, func(r chart.Row) Cells { return numbers(r, values) })
-		if (withText || hasText) && f.GivesText() {
+		if (a.WithText || hasText) && f.GivesText() {
 			add(Column{Name: f.String() + "_text", Kind: Text}, func(r chart.Row) Cells { return texts(r, values, a.Strings) })
 		}
 		if f.Selects() {
@@ -100,13 +100,28 @@ func OfAggregates(a *chart.Aggregates, withText bool) *Table {
 	return t
 }
 
+// WithTypes returns the table with a last column that says whether each row is of numbers or of text.
+func (t *Table) WithTypes() *Table {
+	typed := *t
+	typed.Columns = append(slices.Clip(t.Columns), Column{Name: "type", Kind: Text})
+	typed.Block = func(i int) *Block {
+		b, kind := t.Block(i), "number"
+		if series.IsText(b.Series.Name) {
+			kind = "text"
+		}
+		b.Cells = append(b.Cells, Repeated(kind))
+		return b
+	}
+	return &typed
+}
+
 // OfStates has start and end, or with windows time and duration_ns. Then come value, and text as in OfAggregates.
-func OfStates(a *chart.States, withText bool) *Table {
+func OfStates(a *chart.States) *Table {
 	t, hasText := ofRows(a.Snapshot, a.Rows)
 	if t.Columns = []Column{timeColumn("start", a.From), timeColumn("end", a.To), {Name: "value"}}; a.Windowed {
 		t.Columns[0].Name, t.Columns[1] = "time", Column{Name: "duration_ns", Kind: Integer}
 	}
-	if withText || hasText {
+	if a.WithText || hasText {
 		t.Columns = append(t.Columns, Column{Name: "text", Kind: Text})
 	}
 	t.Block = func(i int) *Block {

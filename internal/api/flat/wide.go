@@ -19,34 +19,29 @@ func NamesOf(all []series.Series) []string {
 	return slices.Sorted(maps.Keys(seen))
 }
 
-// HasBothKinds reports whether some series are the numbers and the text of one field of a device.
-func HasBothKinds(all []series.Series) bool {
-	return len(textBesideNumbers(all)) > 0
-}
-
-func textBesideNumbers(all []series.Series) map[series.Series]bool {
-	text, both := map[series.Series]series.Series{}, map[series.Series]bool{}
-	for _, s := range all {
+// KindsCollide reports whether a wide table needs KindsApart: some text has a count or a coverage, which would pass for that of
+// numbers, or lies beside its field's numbers.
+func (t *Table) KindsCollide() bool {
+	text := map[series.Series]bool{}
+	for _, s := range t.Series {
 		if series.IsText(s.Name) {
-			text[s.Numbers()] = s
+			text[s.Numbers()] = true
 		}
 	}
-	for _, s := range all {
-		if other, ok := text[s]; ok {
-			both[other] = true
-		}
-	}
-	return both
+	return len(text) > 0 && slices.ContainsFunc(t.Columns[1:], measures) || slices.ContainsFunc(t.Series, func(s series.Series) bool { return text[s] })
 }
 
-// KindsApart returns a table in which a field's text fills no column that its numbers do, but for the first. So both fit in a wide
-// row. The counts, times and coverage of text get columns of their own, such as count_text.
+// measures reports whether a column has a number for text too.
+func measures(c Column) bool { return c.Kind == Integer || c.Name == chart.Coverage.String() }
+
+// KindsApart returns a table in which the counts, coverage and times of text have columns of their own, such as count_text. So both
+// kinds fit in a wide row. Text keeps its plain times, for the windows that have no numbers. No cell depends on another window.
 func (t *Table) KindsApart() *Table {
-	apart, beside := *t, textBesideNumbers(t.Series)
+	apart := *t
 	apart.Columns = slices.Clone(t.Columns)
 	var shared []int
 	for i, c := range t.Columns {
-		if i > 0 && (c.Kind == Integer || c.Kind == Time || c.Name == chart.Coverage.String()) {
+		if i > 0 && (measures(c) || c.Kind == Time) {
 			c.Name += "_text"
 			apart.Columns, shared = append(apart.Columns, c), append(shared, i)
 		}
@@ -54,11 +49,10 @@ func (t *Table) KindsApart() *Table {
 	apart.Block = func(i int) *Block {
 		b := t.Block(i)
 		for _, c := range shared {
-			var own Cells
-			if series.IsText(b.Series.Name) {
-				own = b.Cells[c]
+			if b.Cells = append(b.Cells, Cells{}); !series.IsText(b.Series.Name) {
+				continue
 			}
-			if b.Cells = append(b.Cells, own); beside[b.Series] {
+			if b.Cells[len(b.Cells)-1] = b.Cells[c]; measures(t.Columns[c]) {
 				b.Cells[c] = Cells{}
 			}
 		}
@@ -123,7 +117,24 @@ func (b *Block) join(blocks []*Block, fields []string, keyKind Kind) {
 			if one.Rows < b.Rows { // filling in the gaps could take far more memory than the answer
 				cells.place = func(row int) (int, bool) { return slices.BinarySearch(one.Cells[0].Integers, keys[row]) }
 			}
-			b.Cells[1+field*(len(one.Cells)-1)+c] = cells
+			into := &b.Cells[1+field*(len(one.Cells)-1)+c]
+			if into.Integers != nil { // the times of the field's numbers, which come first
+				cells = orElse(*into, cells, b.Rows)
+			}
+			*into = cells
 		}
 	}
+}
+
+// orElse returns so many integers of one column, with those of another in its empty cells.
+func orElse(first, second Cells, rows int) Cells {
+	integers, has := make([]int64, rows), make([]bool, rows)
+	for row := range rows {
+		for _, c := range []*Cells{&second, &first} {
+			if at, found := c.find(row); found {
+				integers[row], has[row] = c.Integers[at], true
+			}
+		}
+	}
+	return Cells{Integers: integers, Absent: func(row int) bool { return !has[row] }}
 }

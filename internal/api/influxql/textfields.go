@@ -147,6 +147,7 @@ func (s *session) markText(ctx context.Context, st *ql.SelectStatement, selected
 }
 
 // markSelected marks the fields that have no numbers in the weeks that the range touches, as expand does for a wildcard.
+// One whose numbers the statement needs must have none at any time, and is otherwise marked as a float.
 func (s *session) markSelected(ctx context.Context, outer *ql.SelectStatement, sources plan.Filter) (marked bool, err error) {
 	st, sel := readsStore(outer), plan.Selection{Start: math.MinInt64, End: math.MaxInt64}
 	refs := selectedNames(st)
@@ -162,12 +163,40 @@ func (s *session) markSelected(ctx context.Context, outer *ql.SelectStatement, s
 	}
 	sel.Labels = sources.And(plan.OneOf(namesIn(st.Fields)))
 	fields, err := s.Fields(ctx, sel.WholeWeeks())
+	if err != nil {
+		return false, err
+	}
+	isText := func(name string) bool { return fields[name].Text && !fields[name].Numbers }
+	computed := computedNames(st)
+	if outer != st && len(computedNames(outer)) > 0 {
+		computed = namesIn(st.Fields)
+	}
+	always := plan.Selection{Sources: sources, Start: math.MinInt64, End: math.MaxInt64, Spared: true}
+	numbers, err := s.FieldsAmong(ctx, always, slices.DeleteFunc(computed, func(name string) bool { return !isText(name) }))
 	for _, ref := range refs {
-		if stored := fields[ref.Val]; stored.Text && !stored.Numbers {
+		if slices.Contains(numbers, ref.Val) { // lest expand take it for text
+			ref.Type, marked = ql.Float, true
+		} else if isText(ref.Val) {
 			ref.Type, marked = ql.String, true
 		}
 	}
 	return marked, err
+}
+
+// computedNames returns those that a SELECT list has in arithmetic, or in a function that text does not suit.
+func computedNames(st *ql.SelectStatement) (names []string) {
+	for _, f := range st.Fields {
+		computes := hasOperator(f.Expr)
+		ql.WalkFunc(f.Expr, func(n ql.Node) {
+			if call, ok := n.(*ql.Call); ok && len(call.Args) > 0 && !suitsText(call) {
+				computes = true
+			}
+		})
+		if computes {
+			names = append(names, namesIn(f.Expr)...)
+		}
+	}
+	return names
 }
 
 // markCompared marks a name that is compared with text in each measurement that has such text, and no such tag.

@@ -294,6 +294,7 @@ type Aggregates struct {
 	Snapshot   string
 	Start, End int64
 	Functions  Functions
+	WithText   bool        // its tables have columns for text, even if no row is
 	Binned     bool        // T has the numbers of bins
 	Rows       []Row       // sorted by series.Compare
 	Strings    *spell.Book // of the values of the rows of text
@@ -305,6 +306,9 @@ type Aggregates struct {
 
 // SuitText reports whether a series of text has them all.
 func (s Functions) SuitText() bool { return s&^SetOf(Count, First, Last, Coverage) == 0 }
+
+// ShowKind reports whether their results tell a row of text from one of numbers. A window may have a coverage and no point.
+func (s Functions) ShowKind() bool { return s&SetOf(First, Last) != 0 && !s.Has(Coverage) }
 
 // GivesText reports whether the function's values are strings in a row of text. Its others are numbers there too.
 func (f Function) GivesText() bool { return f == First || f == Last }

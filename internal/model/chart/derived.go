@@ -64,6 +64,7 @@ type States struct {
 	Snapshot   string
 	Start, End int64
 	Windowed   bool
+	WithText   bool  // as in Aggregates
 	Rows       []Row // sorted by series.Compare
 	// A span is [From, To). If the answer is Windowed, From is a window's start, and To how long V held in it.
 	From, To []int64

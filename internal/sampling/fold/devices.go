@@ -125,16 +125,18 @@ func findUnparted(some, others []member, same bool) (a, b series.Series, found b
 type Twins struct {
 	labels DeviceLabels
 	byKey  map[string][]series.Series
+	all    map[series.Series]bool
 }
 
-// TwinsAmong indexes some series. Twins have one name, and the same values for the labels that name devices, of which they have
-// at least one. They also lie in one table: series of two databases, retention policies or measurements are never twins.
+// TwinsAmong indexes some series. Twins are the numbers or the text of one field, on two devices that have the same values for the
+// labels that name devices, and at least one. They also lie in one table: series of two databases, retention policies or
+// measurements are never twins.
 func (labels DeviceLabels) TwinsAmong(all []series.Series) *Twins {
-	t := &Twins{labels, map[string][]series.Series{}}
+	t := &Twins{labels, map[string][]series.Series{}, map[series.Series]bool{}}
 	for _, s := range all {
 		if labels.Name(s.Device) {
 			key := t.KeyOf(s)
-			t.byKey[key] = append(t.byKey[key], s)
+			t.byKey[key], t.all[s] = append(t.byKey[key], s), true
 		}
 	}
 	return t
@@ -152,7 +154,7 @@ func (labels DeviceLabels) Name(d series.Device) bool {
 
 // KeyOf returns what a series shares with its twins, and with no other.
 func (t *Twins) KeyOf(s series.Series) string {
-	return strings.Join(append(t.labels.valuesOf(s.Device), s.Name, tableOf(s.Device)), "\xff")
+	return strings.Join(append(t.labels.valuesOf(s.Device), series.Field(s.Name), tableOf(s.Device)), "\xff")
 }
 
 // tableOf is the same for all spellings of a database, a retention policy and a measurement.
@@ -163,13 +165,16 @@ func tableOf(d series.Device) string {
 	return cmp.Or(database, series.Unnamed) + "\xff" + policy + "\xff" + measurement
 }
 
+// Has reports whether a series is among those that were indexed.
+func (t *Twins) Has(s series.Series) bool { return t.all[s] }
+
 // Check refuses the total of a series that has been parted from a twin.
 func (t *Twins) Check(s series.Series, parted func(twin series.Series) bool) error {
 	for _, twin := range t.byKey[t.KeyOf(s)] {
-		if twin != s && parted(twin) {
+		if twin.Device != s.Device && parted(twin) {
 			return refuseTotal(s, twin, "The line of the first would cross the time of the second",
-				"For one device, an integral or a mean can have its lines limited: shardline field set "+
-					series.QuoteLabel(s.Name)+" --hold DURATION")
+				"For one device, an integral, a mean or a coverage can have its lines limited: shardline field set "+
+					series.QuoteLabel(series.Field(s.Name))+" --hold DURATION")
 		}
 	}
 	return nil

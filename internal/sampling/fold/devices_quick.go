@@ -47,19 +47,19 @@ func (labels DeviceLabels) LikelyTwins(of, candidates []series.Series) (likely [
 	const several = -1
 	hash := func(s series.Series) uint64 {
 		_, values := labels.hashes(s.Device)
-		return values*31 + xxhash.Sum64String(s.Name)
+		return values*31 + xxhash.Sum64String(series.Field(s.Name))
 	}
 	places := make(map[uint64]int, len(of))
 	for i, s := range of {
 		key := hash(s)
 		if at, known := places[key]; !known {
 			places[key] = i
-		} else if at != several && of[at] != s {
+		} else if at != several && of[at].Device != s.Device {
 			places[key] = several
 		}
 	}
 	for _, s := range candidates {
-		if at, known := places[hash(s)]; known && (at == several || of[at] != s) {
+		if at, known := places[hash(s)]; known && (at == several || of[at].Device != s.Device) {
 			likely = append(likely, s)
 		}
 	}

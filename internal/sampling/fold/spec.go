@@ -289,11 +289,14 @@ func (p *Plan) Bridges() bool {
 
 // Totals reports whether a result would be wrong if one device's points were divided among several series.
 func (p *Plan) Totals() bool {
-	return p.DrawsLines() || p.area == Increase || slices.Contains(p.Reducers, Reducer{Op: weightedMean})
+	return p.DrawsLines() || p.area == Increase || slices.Contains(p.Reducers, Reducer{Op: weightedMean}) || p.HasCoverage()
 }
 
 // Merges reports whether such a result adds up several series.
 func (p *Plan) Merges() bool { return p.Totals() && !p.Apart && !p.FindsCuts() }
+
+// EndsAtText reports whether a field's text ends what its numbers add to a total, and the reverse.
+func (p *Plan) EndsAtText() bool { return !p.rises() }
 
 // LineHold returns the hold that limits the lines of a field with some stored hold, or zero if none does.
 // A counter goes on counting through an outage, so its rises have none.

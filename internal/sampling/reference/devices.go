@@ -14,10 +14,10 @@ func SeparateDevices(labels []string, a, b series.Series) bool {
 	})
 }
 
-// Twins reports whether two series of one table have one name, and the same values for some labels, of which they have at least one.
+// Twins reports whether two series of one table are of one field, on two devices with the same values for some labels, of which they have at least one.
 func Twins(labels []string, a, b series.Series) bool {
 	differs := func(label string) bool { return a.ValueOf(label) != b.ValueOf(label) }
-	return a != b && a.Name == b.Name && !slices.ContainsFunc(labels, differs) &&
+	return a.Device != b.Device && series.Field(a.Name) == series.Field(b.Name) && !slices.ContainsFunc(labels, differs) &&
 		!slices.ContainsFunc([]string{series.DatabaseLabel, series.PolicyLabel, series.MeasurementLabel}, differs) &&
 		slices.ContainsFunc(labels, func(label string) bool { return a.ValueOf(label) != "" })
 }

@@ -64,13 +64,18 @@ func (r *Report) eachRow(a *client.Aggregates, write func(cells []string)) {
 			cells = append(cells, string(f)+"_time")
 		}
 	}
+	showsKind := (slices.Contains(functions, client.First) || slices.Contains(functions, client.Last)) && !slices.Contains(functions, client.Coverage)
 	if !r.begun {
 		r.begun = true
 		write(cells)
 	}
 	for i := range a.Series {
 		s := &a.Series[i]
-		name := flat.SelectorCell(s.String())
+		name := s.String()
+		if s.Type == client.Text && !showsKind {
+			name += " # text"
+		}
+		name = flat.SelectorCell(name)
 		for k, t := range slices.Concat(s.T, s.Bin) {
 			cells = append(cells[:0], name, "")
 			if r.Binned {
