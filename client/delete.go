@@ -31,6 +31,8 @@ type Deletion struct {
 type Deleted struct {
 	Series int64 `json:"series"`
 	Points int64 `json:"points"`
+	// Spared is how many values would go that hold although their points have expired. Only a dry run counts them.
+	Spared int64 `json:"spared"`
 	// The range, in nanoseconds. The ends of int64 stand for no bound.
 	Start int64 `json:"start"`
 	End   int64 `json:"end"`

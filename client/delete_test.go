@@ -42,7 +42,7 @@ func TestDeleteGoesOnUnderOneID(t *testing.T) {
 	}
 	var fractions []float64
 	done, err := c.Delete(t.Context(), Deletion{Selectors: []string{"power"}, Progress: func(_ Deleted, f float64) { fractions = append(fractions, f) }})
-	if err != nil || done != (Deleted{3, 9, 4, 6}) || !slices.Equal(fractions, []float64{0.25, 0.5}) {
+	if err != nil || done != (Deleted{Series: 3, Points: 9, Start: 4, End: 6}) || !slices.Equal(fractions, []float64{0.25, 0.5}) {
 		t.Errorf("got %+v after %v: %v", done, fractions, err)
 	}
 	mu.Lock()

@@ -29,8 +29,10 @@ type Replacement struct {
 	// UnchangedSince is the snapshot from which the new points were worked out. A device is then left alone if it may have
 	// gained points since that it would lose, or lost some that it would get back.
 	UnchangedSince string
-	Reason         string // for the audit trail
-	DryRun         bool   // only count what would go
+	// SamePoints says that the points are those which the spans have at that snapshot, so spared values stay. It needs cluster version 8.
+	SamePoints bool
+	Reason     string // for the audit trail
+	DryRun     bool   // only count what would go
 }
 
 // Replaced counts the new points.
@@ -41,6 +43,7 @@ type Replaced struct {
 	// A dry run also counts what would go.
 	OldSeries int64 `json:"old_series"`
 	OldPoints int64 `json:"old_points"`
+	OldSpared int64 `json:"old_spared"` // values that hold although their points have expired
 }
 
 // Replace puts new points in place of stored ones, so that a query sees either the old points of a device or the new. It takes
@@ -51,6 +54,9 @@ func (c *Client) Replace(ctx context.Context, r *Replacement) (done Replaced, er
 		if value != "" {
 			query.Set(name, value)
 		}
+	}
+	if r.SamePoints {
+		query.Set("same_points", "true")
 	}
 	call := &call{method: http.MethodPost, path: "/api/v1/admin/replace?" + query.Encode(), contentType: arrowio.ContentType, file: r.Arrow, writes: true}
 	if r.Arrow == nil {

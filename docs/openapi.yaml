@@ -371,6 +371,7 @@ paths:
         - {name: start, in: query, description: "With end, the range that each series loses. The default is from its first new point to its last.", schema: {type: string}}
         - {name: end, in: query, schema: {type: string}}
         - {name: unchanged_since, in: query, description: "A snapshot. No point that was stored after it is erased, and none that was deleted after it comes back.", schema: {type: string}}
+        - {name: same_points, in: query, description: "The points are those of that snapshot, so spared values stay.", schema: {type: boolean}}
         - {name: baton, in: query, description: The number of the baton that the sender has., schema: {type: string}}
         - {name: reason, in: query, description: For the audit trail., schema: {type: string}}
         - $ref: "#/components/parameters/gzip"
@@ -385,7 +386,7 @@ paths:
               schema:
                 type: object
                 required: [series, points, too_old]
-                properties: {series: &total {type: integer, format: int64}, points: *total, too_old: *total, old_series: *total, old_points: *total}
+                properties: {series: &total {type: integer, format: int64}, points: *total, too_old: *total, old_series: *total, old_points: *total, old_spared: *total}
         "409":
           description: Some devices were left alone because of unchanged_since.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -966,6 +967,7 @@ components:
         end: {type: integer, format: int64}
         series: {type: integer, format: int64}
         points: {type: integer, format: int64}
+        spared: {type: integer, format: int64, description: "In a dry run, the values that would go although their points have expired."}
         progress: {type: number, minimum: 0, maximum: 1}
     ChartRequest:
       allOf:

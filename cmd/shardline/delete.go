@@ -55,7 +55,7 @@ func (c *deleteCommand) Run(ctx context.Context, parent *adminCommand) error {
 		},
 	})
 	refusal, _ := errors.AsType[*client.Error](err)
-	loss := fmt.Sprint(describeLoss(done.Series, done.Points), ", ", chart.Range{Start: done.Start, End: done.End})
+	loss := fmt.Sprint(describeLoss(done.Series, done.Points), andSpared(done.Spared), ", ", chart.Range{Start: done.Start, End: done.End})
 	switch {
 	case err != nil && c.Yes && (refusal == nil || refusal.Code == client.Unavailable || refusal.Code == client.Overloaded):
 		return fmt.Errorf("%w\nSome devices may have lost their points. To do the others, run this again with --id %s", explain(err), id)
@@ -83,6 +83,14 @@ func (t *timeFlag) bound() chart.Bound {
 
 func describeLoss(series, points int64) string {
 	return quantity(points, "point") + " of " + humanize.Comma(series) + " series"
+}
+
+// andSpared goes on from describeLoss.
+func andSpared(values int64) string {
+	if values == 0 {
+		return ""
+	}
+	return " and " + quantity(values, "held value") + " that retention has spared"
 }
 
 func notConfirmed(loss string) error {

@@ -255,7 +255,7 @@ func (c *importCommand) summarize(out io.Writer, path string, r *loader.Report, 
 	case c.DryRun:
 		fmt.Fprintf(out, "%s: would store %s\n", path, what)
 	case c.onlyCounts():
-		fmt.Fprintf(out, "%s: would delete %s, and store %s\n", path, describeLoss(r.OldSeries, r.OldPoints), what)
+		fmt.Fprintf(out, "%s: would delete %s, and store %s\n", path, describeLoss(r.OldSeries, r.OldPoints)+andSpared(r.OldSpared), what)
 	case c.Replace:
 		fmt.Fprintf(out, "%s: replaced the stored points with %s in %v\n", path, what, took.Round(time.Millisecond))
 	default:

@@ -39,6 +39,7 @@ type deleteJSON struct {
 type deletedJSON struct {
 	Series int64 `json:"series"`
 	Points int64 `json:"points"`
+	Spared int64 `json:"spared,omitempty"` // only a dry run counts those values
 	chart.Range
 	Progress *float64 `json:"progress,omitempty"` // not in the last line
 }
@@ -110,7 +111,7 @@ func (s *server) delete(w *response, r *http.Request) error {
 	}
 	done, err := run(nil)
 	if err == nil {
-		w.json(http.StatusOK, deletedJSON{done.Series, done.Points, done.Range, nil})
+		w.json(http.StatusOK, deletedJSON{done.Series, done.Points, done.Spared, done.Range, nil})
 	}
 	return err
 }
@@ -158,11 +159,11 @@ func (s *server) reportProgress(w *response, asked chart.Range, run func(progres
 		select {
 		case <-tick.C:
 			so := latest.Load()
-			line(deletedJSON{so.Series, so.Points, so.Range, &so.Fraction})
+			line(deletedJSON{so.Series, so.Points, so.Spared, so.Range, &so.Fraction})
 		case err := <-finished:
 			switch {
 			case err == nil:
-				line(deletedJSON{done.Series, done.Points, done.Range, nil})
+				line(deletedJSON{done.Series, done.Points, done.Spared, done.Range, nil})
 			case w.status == 0:
 				return err
 			default:

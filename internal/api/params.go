@@ -20,7 +20,7 @@ var changeParams = map[string][]string{
 	"POST " + writePathV3:            slices.Concat(lineParams, []string{"accept_partial"}),
 	"POST /api/v1/write":             databaseParams,
 	"POST /api/v1/bulk":              slices.Concat(databaseParams, []string{"baton"}),
-	"POST /api/v1/admin/replace":     {"dry_run", "start", "end", "unchanged_since", "baton", "reason"},
+	"POST /api/v1/admin/replace":     {"dry_run", "start", "end", "unchanged_since", "same_points", "baton", "reason"},
 	"POST /api/v1/admin/baton":       {"take", "renew", "return"},
 	"POST /api/v1/admin/move-spared": {"baton"},
 	"POST /api/v1/admin/backup":      {"cluster_id"},

@@ -28,6 +28,9 @@ func parseReplacement(params url.Values) (asked *chart.Replacement, err error) {
 	if asked.DryRun, err = strconv.ParseBool(cmp.Or(params.Get("dry_run"), "false")); err != nil {
 		return nil, badField("dry_run", "it must be true or false")
 	}
+	if asked.SamePoints, err = strconv.ParseBool(cmp.Or(params.Get("same_points"), "false")); err != nil || asked.SamePoints && asked.UnchangedSince == "" {
+		return nil, badField("same_points", "it must be false, or true together with unchanged_since")
+	}
 	if asked.Baton, err = positiveParam(params, "baton"); err != nil {
 		return nil, err
 	}

@@ -211,3 +211,33 @@ func TestEndingAHoldOfForeverCountsItsSparedValues(t *testing.T) {
 	s.shardline("field", "unset", "unused", "--hold")
 	s.shardline("field", "unset", "rated", "--hold", "--yes")
 }
+
+// spareALimit leaves a series with a value of 100 hours ago, and with points before and after that, under no retention.
+func (s *site) spareALimit() (ago func(hours int) int64) {
+	now := time.Now()
+	ago = func(hours int) int64 { return now.Add(-time.Duration(hours) * time.Hour).UnixNano() }
+	s.write(fmt.Sprintf("m limit=2000 %d\nm limit=2500 %d", ago(100), ago(2)))
+	s.shardline("admin", "retention", "--keep", "50h", "--yes")
+	s.shardline("admin", "retention", "--keep", "forever")
+	s.write(fmt.Sprint("m limit=3000 ", ago(200)))
+	return ago
+}
+
+func TestAMergingRenameKeepsTheNewNamesSparedValue(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	ago := s.spareALimit()
+	s.write(fmt.Sprintf("m old=2800 %d\nm old=2600 %d", ago(300), ago(1)))
+	s.shardline("admin", "rename", "old", "--name", "limit", "--merge", "--yes")
+	s.wantText(s.answerTo("/api/v1/states", fmt.Sprintf(`{"series": ["limit"], "start": %d, "end": %d}`, ago(400), ago(0))), `"v":[2800,3000,2000,2500,2600]`)
+}
+
+func TestPreviewsCountTheSparedValuesThatWouldGo(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	ago := s.spareALimit()
+	file := s.save("fixed.lp", fmt.Sprintf("m limit=1 %d\nm limit=1 %d\n", ago(101), ago(99)))
+	s.wantText(s.refused("admin", "delete", "limit", "--start", "now-150h", "--end", "now-60h"), "0 points of 0 series and 1 held value")
+	s.wantText(s.refused("import", file, "--replace", "--across-gaps"), "0 points of 0 series and 1 held value")
+	s.wantText(s.refused("admin", "delete", "limit", "--end", "now-150h"), "1 point of 1 series, ")
+}

@@ -215,6 +215,7 @@ func (r *replacement) commit(ctx context.Context) (lost []sentPart, _ error) {
 			positions = append(positions, reply.Position)
 		}
 		r.result.OldSeries, r.result.OldPoints = r.result.OldSeries+reply.Series, r.result.OldPoints+reply.Points
+		r.result.OldSpared += reply.Spared
 		switch at := &r.groups[requests[i].Header.Group]; {
 		case reply.Changed:
 			err = chart.ErrChanged
@@ -238,7 +239,7 @@ func (r *replacement) requests() []*home.ReplaceRequest {
 		if requests[group] == nil {
 			requests[group] = &home.ReplaceRequest{
 				Header: r.header(group), Steps: r.groups[group].steps, DryRun: r.DryRun, Seen: uint64(min(len(r.seen), 1)),
-				Moves: r.Baton != 0 && r.UnchangedSince != "", Repeat: r.Repeat,
+				Moves: r.Baton != 0 && r.UnchangedSince != "", Repeat: r.Repeat, Unchanged: r.SamePoints,
 			}
 			if int(group) < len(r.seen) {
 				requests[group].Seen += r.seen[group]

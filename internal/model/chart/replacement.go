@@ -20,6 +20,7 @@ type Replacement struct {
 	// UnchangedSince, if not empty, is a snapshot. Points that were stored after it are then never lost, nor deleted ones brought back: see ErrChanged.
 	UnchangedSince string
 	Baton          uint64 // its number, if the replacement is part of the step that has it
+	SamePoints     bool   // they are those of that snapshot, so spared values and lost spans stay as they are
 	DryRun         bool
 	// ID, if not empty, is the same in each try. A group that remembers one which took effect does nothing.
 	ID string
@@ -41,4 +42,5 @@ type Replaced struct {
 	// Only a dry run counts what would go.
 	OldSeries int64 `json:"old_series,omitempty"`
 	OldPoints int64 `json:"old_points,omitempty"`
+	OldSpared int64 `json:"old_spared,omitempty"`
 }

@@ -256,7 +256,9 @@ func (j *Job) rewrite(ctx context.Context, targets client.Scope) error {
 	}
 	defer in.Close()
 	out := copier{send: func(batch []client.Points) error {
-		_, err := j.Cluster.Replace(ctx, &client.Replacement{Points: batch, UnchangedSince: in.Snapshot, Reason: "stored again unchanged, for a rename"})
+		_, err := j.Cluster.Replace(ctx, &client.Replacement{
+			Points: batch, UnchangedSince: in.Snapshot, SamePoints: j.Change.Losses, Reason: "stored again unchanged, for a rename",
+		})
 		return err
 	}}
 	return out.copy(in, math.MaxInt64)

@@ -70,6 +70,7 @@ func (j *Job) Replace(ctx context.Context, how Replacement, load func() error, p
 			return err
 		}
 		j.Report.OldSeries, j.Report.OldPoints = j.Report.OldSeries+done.OldSeries, j.Report.OldPoints+done.OldPoints
+		j.Report.OldSpared += done.OldSpared
 		if j.Report.TooOld, sent = j.Report.TooOld+done.TooOld, sent+r.body.Size(); progress != nil {
 			progress(Replacing, sent, bodies.size)
 		}

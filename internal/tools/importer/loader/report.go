@@ -40,8 +40,8 @@ type Report struct {
 	Problems  []Problem // the earliest that are known, in order
 
 	// Of a replacement.
-	OldSeries, OldPoints int64 // that would go, if it only counts
-	TooOld               int64 // new points that retention has left out
+	OldSeries, OldPoints, OldSpared int64 // that would go, if it only counts
+	TooOld                          int64 // new points that retention has left out
 
 	mu sync.Mutex
 }

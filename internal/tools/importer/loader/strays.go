@@ -87,12 +87,12 @@ func (j *Job) checkGaps(ctx context.Context, gaps []gap) error {
 		spans[i] = spanOf(g.series, g.from+rounding, g.to-rounding)
 	}
 	found, err := j.Client.Replace(ctx, &client.Replacement{Points: spans, DryRun: true})
-	if err != nil || found.OldPoints == 0 {
+	if err != nil || found.OldPoints+found.OldSpared == 0 {
 		return err
 	}
 	if g := gaps[0]; len(gaps) == 1 {
 		return fmt.Errorf("%s jumps from %s in %s %d to %s in %[3]s %[6]d, so one of those times may be wrong or cut short, and --replace would delete the %d stored "+
-			"between them: correct the time, or pass --across-gaps if those points are to go", g.series, formatTime(g.from), j.Report.Unit, g.fromLine, formatTime(g.to), g.toLine, found.OldPoints)
+			"between them: correct the time, or pass --across-gaps if those points are to go", g.series, formatTime(g.from), j.Report.Unit, g.fromLine, formatTime(g.to), g.toLine, found.OldPoints+found.OldSpared)
 	}
 	if err := j.checkGaps(ctx, gaps[:len(gaps)/2]); err != nil {
 		return err
