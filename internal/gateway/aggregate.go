@@ -27,7 +27,8 @@ func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (
 		}
 		spec.Operands = append(spec.Operands, fold.Operand{Field: in.Field, Text: in.Text})
 	}
-	return serveFold(ctx, gw, &req.Scope, spec, func(ctx context.Context, f *folding) (*chart.Aggregates, error) {
+	var tied ties
+	answer, err := serveFold(ctx, gw, &req.Scope, spec, func(ctx context.Context, f *folding) (*chart.Aggregates, error) {
 		if f.windowBytes = first.WindowBytes(); req.Each != 0 {
 			f.windowBytes += fold.AcrossBytes
 		}
@@ -44,10 +45,20 @@ func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (
 		if err != nil {
 			return nil, err
 		}
+		if f.mayTie() {
+			tied = f.tiesOf(f.plan.PicksOfTable(out))
+		}
 		out.Rows = withExactRows(out.Rows, named)
 		out.Release, out.Snapshot, out.Cost = f.handOver(), f.q.token(), f.q.spent()
 		return out, nil
 	})
+	if err == nil {
+		err = gw.breakTies(ctx, tied, &answer.Strings, &answer.Release)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
 }
 
 // table returns the collector's rows, in no order.

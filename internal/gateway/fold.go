@@ -18,7 +18,8 @@ const (
 
 // Fold returns the whole answer or an error. The series of a group are merged where they lie, so only groups cross the network.
 func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, error) {
-	return serveFold(ctx, gw, &req.Scope, req.Spec, func(ctx context.Context, f *folding) (*fold.Answer, error) {
+	var tied ties
+	answer, err := serveFold(ctx, gw, &req.Scope, req.Spec, func(ctx context.Context, f *folding) (*fold.Answer, error) {
 		if err := f.run(ctx); err != nil {
 			return nil, err
 		}
@@ -30,8 +31,18 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 		if err != nil {
 			return nil, err
 		}
+		if f.mayTie() {
+			tied = f.tiesOf(f.plan.PicksOfRows(rows))
+		}
 		return &fold.Answer{Release: f.handOver(), Snapshot: f.q.token(), Rows: rows, Strings: book, Cost: f.q.spent(), Metadata: f.q.metadata}, nil
 	})
+	if err == nil {
+		err = gw.breakTies(ctx, tied, &answer.Strings, &answer.Release)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer, nil
 }
 
 func serveFold[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {

@@ -137,5 +137,21 @@ func (s *Session) fold(ctx context.Context, sel Selection, names []string, spec 
 			return nil, err
 		}
 	}
-	return fold.Local(folding, found)
+	return s.foldLocal(folding, found)
+}
+
+// foldLocal folds a subquery's rows. Of the strings that share a group's first or last time, it takes the greatest.
+func (s *Session) foldLocal(p *fold.Plan, found []fold.Series) ([]fold.Row, error) {
+	rows, err := fold.Local(p, found)
+	picks := p.PicksOfRows(rows)
+	if err != nil || len(picks) == 0 || p.Apart {
+		return rows, err
+	}
+	ends, err := fold.NewPlan(new(p.EndsApart()))
+	if err != nil {
+		return nil, err
+	}
+	apart, err := fold.Local(ends, found)
+	p.PreferGreatest(picks, &s.store.strings, apart, &s.store.strings)
+	return rows, err
 }
