@@ -101,13 +101,16 @@ func (a *alerting) evaluate(ctx context.Context, batch []job) error {
 	if err := a.findStarts(ctx, findings); err != nil {
 		return err
 	}
+	if err := a.recallOpenings(ctx, findings); err != nil {
+		return err
+	}
 	var results []result
 	for i := range findings {
 		if res, mayDiffer := a.conclude(&findings[i]); mayDiffer {
 			results = append(results, res)
 		}
 	}
-	if err := a.record(ctx, a.own(results)); err != nil {
+	if err := a.record(ctx, results); err != nil {
 		return err
 	}
 	return a.learn(ctx, findings)
@@ -251,9 +254,6 @@ func (r *round) changedAlerts(ctx context.Context, batch []job) error {
 
 // olderAlerts stores the episodes that a batch's spans bear on. Whether a time is in one depends on those as far away as the alert's For.
 func (r *round) olderAlerts(ctx context.Context, batch []job) error {
-	if err := r.dropSpentTracesOn(ctx, batch); err != nil {
-		return err
-	}
 	reach := r.Alert.For
 	if r.Alert.IsSilence() { // those come whole
 		reach = 0
@@ -263,6 +263,9 @@ func (r *round) olderAlerts(ctx context.Context, batch []job) error {
 	}
 	found, err := r.holds(ctx, batch, widen(hull(batch), 2*reach+1))
 	if err != nil {
+		return err
+	}
+	if _, err := r.recallStarts(ctx, batch, found); err != nil {
 		return err
 	}
 	var results []result
@@ -280,7 +283,7 @@ func (r *round) olderAlerts(ctx context.Context, batch []job) error {
 			delete(r.task.screen.devices, j.device)
 		}
 	}
-	return r.record(ctx, r.own(results))
+	return r.record(ctx, results)
 }
 
 // closeAlerts ends those of a rule that has been deleted.

@@ -116,7 +116,7 @@ func (s *Service) admit(ctx context.Context, c *catalog, caller *access.Caller, 
 			return nil, nil, refuse(d.line, "a cluster may have %d rules", maxRules)
 		}
 		r, change := s.succeed(old, d.Rule, caller)
-		p := compile(&r, s.Control.Topology().Metadata)
+		p := compile(&r, s.Control.Topology())
 		if p.err != nil {
 			return nil, nil, refuse(d.line, "%s, with the token's scope: %.300v", p.Name, p.err)
 		}

@@ -23,6 +23,7 @@ type catalog struct {
 	serial          uint64 // the version of serialKey
 	// What else its programs depend on.
 	metadata, revocations uint64
+	inUse                 cluster.Version
 	revoked               map[string]bool
 
 	programs []*program // by name
@@ -92,7 +93,7 @@ func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 	if !t.HasRules {
 		return new(catalog), nil
 	}
-	if known != nil && known.metadata == t.Metadata.RevisionNumber() && known.revocations == t.Revocations {
+	if known != nil && known.metadata == t.Metadata.RevisionNumber() && known.revocations == t.Revocations && known.inUse == t.InUse() {
 		if page, err := s.Leaders.Scan(ctx, registry.Rules, known.version); err != nil || len(page.Items) == 0 && page.Digest == known.digest {
 			return known, err
 		}
@@ -103,7 +104,7 @@ func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 	}
 	c := &catalog{
 		version: table.Latest(), digest: table.Digest(), serial: table.Get(serialKey).Version,
-		metadata: t.Metadata.RevisionNumber(), revocations: t.Revocations,
+		metadata: t.Metadata.RevisionNumber(), revocations: t.Revocations, inUse: t.InUse(),
 	}
 	for _, it := range table.Items() {
 		if it.Key == serialKey || len(it.Value) == 0 {
@@ -113,7 +114,7 @@ func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 		if err := json.Unmarshal(it.Value, &r); err != nil {
 			return nil, fmt.Errorf("the rule %s cannot be read: %w", it.Key, err)
 		}
-		c.programs = append(c.programs, compile(&r, t.Metadata))
+		c.programs = append(c.programs, compile(&r, t))
 	}
 	slices.SortFunc(c.programs, func(a, b *program) int { return cmp.Compare(a.Name, b.Name) })
 	if c.revoked, err = s.findRevoked(ctx, c.programs); err != nil {

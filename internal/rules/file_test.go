@@ -84,7 +84,7 @@ func FuzzParseFile(f *testing.F) {
 		}
 		for i := 0; i < len(all) && err == nil; i++ {
 			all[i].Owner.Admin = true
-			if p := compile(&all[i].Rule, nil); p.err != nil {
+			if p := compile(&all[i].Rule, new(cluster.Topology)); p.err != nil {
 				t.Fatalf("a rule that was taken cannot run: %v", p.err)
 			}
 		}

@@ -69,6 +69,8 @@ type task struct {
 	// Only its rounds use these.
 	screen                 *screen
 	live, changes, history lane
+	handed                 handed
+	readers                readers
 	storedInDoubt          rule.Span // the due time that was last evaluated, which stays due while the group is in doubt
 	lookBack               int64     // if not zero, the longest step of findStarts
 }
@@ -108,7 +110,6 @@ func (g *group) task(sum *state.WatchSummary) *task {
 func (g *group) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	g.Runtime.Go(func() { g.sweepTraces(ctx) })
 	for ctx.Err() == nil {
 		if term, err := g.Term(); err != nil || term != g.term {
 			return

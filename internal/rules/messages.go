@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple progressRequest progressReply progress openAlert handOverRequest
+//msgp:vartuple progressRequest progressReply progress openAlert handOverRequest watchRequest unstoredRequest unstoredReply feeder
 //msgp:replace cluster.GroupID with:uint32
 
 type progressRequest struct {
@@ -37,4 +37,26 @@ type handOverRequest struct {
 	Group   cluster.GroupID
 	Rule    string
 	Devices []rule.Given
+	ID      uint64 // as in state.HandOver
 }
+
+// The rest need cluster.Version8.
+
+type watchRequest struct{ Group cluster.GroupID }
+
+type unstoredRequest struct {
+	Group   cluster.GroupID
+	Groups  int    // that are asked
+	Version uint64 // of the rules
+	Rules   []feeder
+}
+
+// feeder is a rule whose statistics another reads.
+type feeder struct {
+	Name  string
+	ID    uint64
+	IsFed bool
+}
+
+// unstoredReply has the devices of the rules' sources.
+type unstoredReply struct{ Holds []rule.Hold }

@@ -52,15 +52,21 @@ func derivedOf(a *rule.Alert) (*chart.Derived, error) {
 	return &chart.Derived{Name: "condition", Devices: a.Devices, Inputs: formulas.Inputs, Expr: expr, Hold: a.Hold}, err
 }
 
-// compile takes the holds of fields from the cluster's metadata.
-func compile(r *rule.Rule, metadata *cluster.Metadata) *program {
+// compile takes the holds of fields from the cluster's metadata. Each rule begins anew at cluster.Version8.
+func compile(r *rule.Rule, t *cluster.Topology) *program {
 	p := &program{Rule: *r, spec: rule.Spec{Name: r.Name, Silence: r.Alert.IsSilence()}}
 	p.err = p.findReads()
 	holds := make([]int64, len(p.fields))
 	for i, name := range p.fields {
-		holds[i] = metadata.Field(name).Hold
+		holds[i] = t.Metadata.Field(name).Hold
 	}
 	meaning, _ := json.Marshal([]any{r.Alert, r.Store, p.reads, r.Changed, holds})
+	if t.Has(cluster.Version8) {
+		meaning, p.spec.Writes = append(meaning, byte(cluster.Version8)), &rule.Output{Into: rule.EpisodeMeasurement}
+		if s := r.Store; s != nil {
+			p.spec.Writes = &rule.Output{Measurement: s.Measurement, Into: s.Into, Functions: s.Functions}
+		}
+	}
 	p.spec.ID = xxhash.Sum64(meaning)
 	return p
 }

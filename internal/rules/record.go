@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -20,26 +21,81 @@ type result struct {
 	series series.Series
 	source job
 	points []chart.Point
+	finality
 }
 
-// record makes the stored points equal to some results, but leaves those that rest on expired points. It only writes what differs.
+// record makes the stored points equal to some results, but for those that are final or not the rule's. It only writes what differs.
 func (r *round) record(ctx context.Context, results []result) error {
-	return halving(results, func(results []result) error {
-		for some := range slices.Chunk(results, namesAtOnce) {
-			err := r.recordSome(ctx, some)
-			for try := 1; try < recordTries && errors.Is(err, chart.ErrChanged); try++ {
-				err = r.recordSome(ctx, some)
-			}
-			if err != nil {
-				return err
-			}
+	return r.store(ctx, results, false)
+}
+
+// store is the one way in which statistics and episodes change. If none is likely to be stored yet, it does not look first.
+func (r *round) store(ctx context.Context, results []result, areNew bool) error {
+	results, err := r.findFinal(ctx, r.own(results))
+	if err != nil {
+		return err
+	}
+	if err := r.awaitReaders(ctx, results); err != nil {
+		return err
+	}
+	if err := r.leaveOutFinal(ctx, results); err != nil {
+		return err
+	}
+	results = slices.DeleteFunc(results, func(res result) bool { return res.open().Empty() })
+	if areNew {
+		if conflicts, err := r.insert(ctx, results); err != nil || !conflicts {
+			return err
 		}
-		return nil
-	})
+	}
+	for some := range slices.Chunk(results, namesAtOnce) {
+		if err := r.recordInHalves(ctx, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// open returns the part of a result's span from the first time that is not final to the last.
+func (res *result) open() rule.Span { return res.final.trim(res.source.Span) }
+
+// recordInHalves divides results whose stored points are over the budget of a request.
+func (r *round) recordInHalves(ctx context.Context, results []result) error {
+	err := r.recordSome(ctx, results)
+	for try := 1; try < recordTries && errors.Is(err, chart.ErrChanged); try++ {
+		err = r.recordSome(ctx, results)
+	}
+	if !cluster.Is(err, cluster.OverBudget) {
+		return err
+	}
+	earlier, later := results[:len(results)/2], results[len(results)/2:]
+	if all := results[0].open(); len(results) == 1 {
+		middle := all.From + int64(all.Length()/2)
+		if middle == all.From {
+			return err
+		}
+		earlier, later = []result{results[0].within(rule.Span{From: all.From, To: middle})}, []result{results[0].within(rule.Span{From: middle, To: all.To})}
+	}
+	if err := r.recordInHalves(ctx, earlier); err != nil {
+		return err
+	}
+	return r.recordInHalves(ctx, later)
+}
+
+func (res result) within(span rule.Span) result {
+	res.source.Span, res.points = span, pointsIn(res.points, span)
+	return res
 }
 
 func (r *round) recordSome(ctx context.Context, results []result) error {
-	stored, snapshot, err := r.readStored(ctx, results)
+	all, names := rule.Span{}, make([]series.Series, len(results))
+	for i := range results {
+		all, names[i] = all.Join(results[i].open()), results[i].series
+	}
+	stored, snapshot, err := r.readStored(ctx, names, all)
+	if err != nil {
+		return err
+	}
+	before, err := r.episodesBefore(ctx, results, all.From)
 	if err != nil {
 		return err
 	}
@@ -47,39 +103,33 @@ func (r *round) recordSome(ctx context.Context, results []result) error {
 	var changes rule.Span
 	for _, res := range results {
 		old := stored[res.series]
-		if len(old) > 0 {
-			res.points = merged(old, res.points, res.source.Span, r.intactFrom(res.source))
+		res.points = res.merged(old, before[res.series])
+		missing, wrong := compare(old, res.points)
+		if !wrong.Empty() && r.Alert != nil && len(missing) > 0 { // a start that moves does so at once
+			wrong, missing = wrong.Hull(rule.Including(missing[0].T, missing[len(missing)-1].T)), nil
 		}
-		switch missing, wrong := compare(old, res.points); {
-		case wrong.Empty() && len(missing) > 0:
-			added = append(added, result{series: res.series, points: missing})
-		case !wrong.Empty():
-			if len(missing) > 0 {
-				wrong = wrong.Hull(rule.Including(missing[0].T, missing[len(missing)-1].T))
-			}
-			if len(changed) == 0 {
-				changes = wrong
-			}
-			changed, changes = append(changed, res), changes.Hull(wrong)
+		if !wrong.Empty() {
+			changed, changes = append(changed, res), changes.Join(wrong)
+		}
+		if res.points = missing; len(missing) > 0 {
+			added = append(added, res)
 		}
 	}
-	if conflicts, err := r.insert(ctx, added); err != nil {
+	if err := r.replace(ctx, changed, changes, snapshot); err != nil {
 		return err
-	} else if conflicts {
+	}
+	conflicts, err := r.insert(ctx, added) // which tells of those that are too old, as a replacement does not
+	if err == nil && conflicts {
 		return errRival
 	}
-	return r.replace(ctx, changed, changes, snapshot)
+	return err
 }
 
 var errRival = errors.New("others have changed the points that it stores")
 
-// readStored returns the points that the series of some results have in all their spans.
-func (r *round) readStored(ctx context.Context, results []result) (_ map[series.Series][]chart.Point, snapshot string, _ error) {
-	all, names := results[0].source.Span, make([]series.Series, len(results))
-	for i, res := range results {
-		all, names[i] = all.Hull(res.source.Span), res.series
-	}
-	req := &chart.AggregateRequest{Scope: r.scope(all), Aggregation: chart.Aggregation{Windows: chart.Windows{Every: 1}, Functions: chart.SetOf(chart.First)}}
+// readStored returns the points that some results' series have in a span.
+func (r *round) readStored(ctx context.Context, names []series.Series, span rule.Span) (_ map[series.Series][]chart.Point, snapshot string, _ error) {
+	req := &chart.AggregateRequest{Scope: r.scope(span), Aggregation: chart.Aggregation{Windows: chart.Windows{Every: 1}, Functions: chart.SetOf(chart.First)}}
 	req.Exact = names
 	answer, err := r.Query.Aggregate(access.With(ctx, access.Unlimited), req)
 	if err != nil {
@@ -96,34 +146,6 @@ func (r *round) readStored(ctx context.Context, results []result) (_ map[series.
 		}
 	}
 	return stored, answer.Snapshot, nil
-}
-
-// intactFrom returns the time from which a job's results rest on no point that has expired.
-func (r *round) intactFrom(j job) int64 {
-	from := int64(math.MinInt64)
-	for _, name := range j.names {
-		from = max(from, r.group.State.IntactFrom(series.Series{Name: name, Device: j.device}, r.spec.Every))
-	}
-	if r.Alert != nil && from > math.MinInt64 {
-		return rule.Shift(from, r.Alert.For)
-	}
-	return from
-}
-
-// merged returns the points that a series should have: the new ones in a span, and the old ones elsewhere. Old ones before some
-// time are final, and new ones only fill the gaps there.
-func merged(old, points []chart.Point, span rule.Span, intactFrom int64) (all []chart.Point) {
-	for _, p := range old {
-		for ; len(points) > 0 && points[0].T < p.T; points = points[1:] {
-			all = append(all, points[0])
-		}
-		if p.T < max(span.From, intactFrom) || p.T >= span.To {
-			if all = append(all, p); len(points) > 0 && points[0].T == p.T {
-				points = points[1:]
-			}
-		}
-	}
-	return append(all, points...)
 }
 
 // compare returns the wanted points whose times are free, and a span that has all stored points which must go.

@@ -50,6 +50,8 @@ type Service struct {
 	catalog atomic.Pointer[catalog] // the latest that was read, or nil
 	readAt  atomic.Int64            // the Runtime.Now at which that was last up to date
 	wake    sched.Signal
+	// unstored is the latest survey of what chains of rules wait for, or nil.
+	unstored atomic.Pointer[unstoredSurvey]
 	// A step of a round takes a turn. So rules leave the cores to others, and history holds up no live work.
 	alerting, storing, recalling sched.Semaphore
 
@@ -69,6 +71,8 @@ func New(cfg Config) *Service {
 	}
 	progressMethod.Handle(cfg.Control.Router().Network(), s.serveProgress)
 	handOverMethod.Handle(cfg.Control.Router().Network(), s.serveHandOver)
+	unstoredMethod.Handle(cfg.Control.Router().Network(), s.serveUnstored)
+	watchMethod.Handle(cfg.Control.Router().Network(), s.serveWatch)
 	cfg.Metrics.MustRegister(collector{s})
 	return s
 }
@@ -124,13 +128,16 @@ func (s *Service) watcher(id cluster.GroupID, anyReplica bool) (home.Watcher, er
 	return home.Watcher{}, cluster.NotLeading(id, 0)
 }
 
-// Watch has a group log the rules as they are now. It is home.Config.WatchRules.
+// Watch has a group log the rules as they are now, and their holds. It is home.Config.WatchRules.
 func (s *Service) Watch(ctx context.Context, w home.Watcher) error {
 	c, err := s.readCatalog(ctx)
 	if err != nil {
 		return err
 	}
-	return s.logWatches(ctx, w, c)
+	if err := s.logWatches(ctx, w, c); err != nil {
+		return err
+	}
+	return s.logHolds(ctx, w, c)
 }
 
 // logWatches brings a group's watches in line with a catalog. A deleted rule keeps its own until its alerts have closed.

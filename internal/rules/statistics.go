@@ -30,36 +30,22 @@ func (r *round) liveStatistics(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if results = r.own(results); !r.mayBeStored() {
-			if conflicts, err := r.insert(ctx, results); err != nil || !conflicts {
-				return err
-			}
-		}
-		return r.record(ctx, results)
+		return r.store(ctx, results, !r.mayBeStored())
 	})
 }
 
 func (r *round) olderStatistics(ctx context.Context, batch []job) error {
-	if err := r.dropSpentTracesOn(ctx, batch); err != nil {
-		return err
-	}
 	results, err := r.statistics(ctx, batch)
 	if err != nil {
 		return err
 	}
-	if len(r.Control.Topology().Renames) > 0 {
-		for i := range results {
-			r.dropExpiring(&results[i])
+	// An earlier definition may have stored shorter windows within those that have yet to end.
+	for i := 0; i < len(results) && r.horizon < r.Changed; i++ {
+		if source := &results[i].source; source.To == r.horizon {
+			source.To = min(r.Changed, rule.Shift(r.horizon, 2*r.Store.Every))
 		}
 	}
-	return r.record(ctx, r.own(results))
-}
-
-// dropExpiring leaves alone the windows that are final or begin before the cut-off, since a rename may yet bring their statistics.
-func (r *round) dropExpiring(res *result) {
-	cutoff := r.group.State.KeptFrom(series.Series{Name: res.source.names[0], Device: res.source.device})
-	res.source.From = min(max(res.source.From, cutoff, r.intactFrom(res.source)), res.source.To-1)
-	res.points = slices.DeleteFunc(res.points, func(p chart.Point) bool { return p.T < res.source.From })
+	return r.record(ctx, results)
 }
 
 // statistics returns a result for each series and function of a batch, even if it has no points.

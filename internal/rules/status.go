@@ -69,7 +69,7 @@ func (s *Service) progressIn(w home.Watcher, watches []state.WatchSummary) (all 
 			p.State, p.Reason = rule.CannotEvaluate, fmt.Sprintf("group %d is %v behind", w.Group, lag.Round(time.Second))
 		case unsent != nil:
 			p.State, p.Reason = rule.CannotNotify, fmt.Sprintf("%.300v", unsent)
-		case sum.Round == 0 || sum.Backlog > 0 || sum.Spec.Every > 0 && sum.Fresh+sum.Taken > 0:
+		case sum.Round == 0 || sum.Backlog > 0 || sum.Given > 0 || sum.Spec.Every > 0 && sum.Fresh+sum.Taken > 0:
 			p.State = rule.CatchingUp
 		}
 		all = append(all, p)

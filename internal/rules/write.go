@@ -31,7 +31,7 @@ func (r *round) writing(ctx context.Context, write func(context.Context) error) 
 	return err
 }
 
-// insert writes points, and reports whether any time had another value. Those that their own retention refuses are dropped.
+// insert writes points, and reports whether any time had another value. Those that their own retention refuses are lost.
 func (r *round) insert(ctx context.Context, results []result) (conflicts bool, _ error) {
 	for len(results) > 0 {
 		b, points, all := new(batch.Builder), 0, results
@@ -63,6 +63,9 @@ func (r *round) insert(ctx context.Context, results []result) (conflicts bool, _
 			outcomes, err = r.Writer.Write(ctx, parts)
 			return err
 		})
+		if err == nil {
+			err = r.lose(ctx, tooOld(b, parts, outcomes))
+		}
 		if err != nil {
 			return false, err
 		}

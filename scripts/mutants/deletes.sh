@@ -16,4 +16,3 @@ mutant lone-clock storage/home/clocks.go 'len(status.Voters) == 1' 'false' ./int
 mutant unset-clock storage/home/clocks.go 'c.time = max(wall, reached)' 'c.time = wall' ./internal/sim/promises -run BeforeItsClockIsSet
 mutant old-id-backup storage/home/claim.go 'append(r.state.UnclaimedIDs(), ' 'append([]DeleteID{}, ' ./internal/sim/promises -run FromBeforeClaims
 mutant old-id-claim storage/home/unclaimed.go 'if r.claimedAll.Load() ||' 'if true ||' ./internal/storage/home -run OutlastsItsProgress
-mutant rule-marks-dropped storage/state/watch.go 's.inheritMarks(w, former)' '' ./internal/sim/promises -run AppliedAgain

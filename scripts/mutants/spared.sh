@@ -19,6 +19,3 @@ mutant spared-standby backup/spared.go 'Mirror: true' 'Mirror: false' ./internal
 mutant spared-standby-due backup/spared.go 'err != nil || clock == 0' 'true' ./internal/sim/promises -run AStandbySparesWhatFellDue
 mutant spared-rename-due storage/leaders/spared.go 'Mirror: true, Clock: pick.Clock' 'Mirror: true' ./internal/sim/promises -run ARenameLeavesNoDue
 mutant spared-look-up api/lookup.go 'params.Get("held")' 'params.Get("kept")' ./internal/e2e -run LookUpsForHeldValues
-renamed=(./internal/sim/promises -run RenameChangesNoFinal)
-mutant renamed-untold storage/state/spared.go 's.leaveTrace(r)' '' "${renamed[@]}"
-mutant renamed-window rules/statistics.go '.Renames) > 0' '.Renames) < 0' "${renamed[@]}"

@@ -21,6 +21,17 @@ func (s Span) Meet(o Span) Span { return Span{max(s.From, o.From), min(s.To, o.T
 // Hull returns the least span that has both.
 func (s Span) Hull(o Span) Span { return Span{min(s.From, o.From), max(s.To, o.To)} }
 
+// Join is Hull, but leaves out a span that is empty.
+func (s Span) Join(o Span) Span {
+	switch {
+	case s.Empty():
+		return o
+	case o.Empty():
+		return s
+	}
+	return s.Hull(o)
+}
+
 // Including returns the span from one time up to and with another, as far as int64 reaches.
 func Including(first, last int64) Span { return Span{first, min(last, math.MaxInt64-1) + 1} }
 

@@ -3,7 +3,7 @@ package rule
 import "github.com/shardline/shardline/internal/model/selector"
 
 //go:generate go tool msgp -file watch.go -o watch_gen.go -io=false -tests=false
-//msgp:vartuple Span Mark Spec Holding Ended Given Step Report Advance
+//msgp:vartuple Span Mark Spec Output Holding Ended Given Step Report Advance Hold
 
 // Span is the times in [From, To).
 type Span struct{ From, To int64 }
@@ -25,6 +25,23 @@ type Spec struct {
 	Every int64
 	// Silence says that the alert is about a lack of points. Its history is not evaluated, as nobody knows the outages of that time.
 	Silence bool
+	// Writes needs cluster.Version8.
+	Writes *Output
+}
+
+// Output names a rule's results. An alert has only Into.
+type Output struct {
+	Measurement, Into string
+	Functions         []string
+}
+
+// Hold keeps the points that a rule reads from expiring, from some time on, because others are still to join them.
+type Hold struct {
+	Name    string
+	From    int64
+	Devices []Mark // that wait from an earlier time
+	// Fed says that another rule writes those points. A new series then takes them however old they are.
+	Fed bool
 }
 
 // Holding says that an alert's condition holds on a device, and has held since some time.
@@ -42,12 +59,14 @@ type Ended struct {
 	Span   Span
 }
 
-// Given is what a group had left to do on a device when that moved to another.
+// Given is work for a device's group: what another had left to do when the device moved, or results that it should compare.
 type Given struct {
 	Device  string
 	Names   []string // of the series that the rule reads
 	Spans   []Span
 	Holding Holding
+	// Stored says that the spans are those of stored results, and so can wait. It needs cluster.Version8.
+	Stored bool
 }
 
 // Step is a rule's part of a log entry. Its fields apply in order.
@@ -73,6 +92,9 @@ type Report struct {
 	Ended    []Ended
 
 	HandedOver int // how many of the first Given
+
+	// LeftOut are final windows that have points and no results. Those that are Regained have results after all.
+	LeftOut, Regained []Mark
 }
 
 // Advance begins a round, which is about the times before Horizon. Any before LiveFrom that are still due become marks.
@@ -91,4 +113,10 @@ type Watch struct {
 	Holdings              []Holding
 	Ended                 []Ended
 	Given                 []Given // oldest first
+
+	// These need cluster.Version8. The next Advance adds Unchecked to the backlog, and turns Restored, which is by the device of
+	// the results, into Given.
+	Unchecked, Restored, LeftOut []Mark `msg:",omitempty"`
+	Hold                         *Hold  `msg:",omitempty"`
+	HoldVersion                  uint64 `msg:",omitempty"` // of the rules that it followed from
 }

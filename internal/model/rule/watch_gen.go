@@ -145,8 +145,8 @@ func (z *Ended) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Given) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Device)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
@@ -164,6 +164,7 @@ func (z *Given) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holding")
 		return
 	}
+	o = msgp.AppendBool(o, z.Stored)
 	return
 }
 
@@ -260,6 +261,14 @@ func (z *Given) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -278,7 +287,102 @@ func (z *Given) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + z.Holding.Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + z.Holding.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Hold) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+	for za0001 := range z.Devices {
+		o, err = z.Devices[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Devices", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Fed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Devices")
+			return
+		}
+		if cap(z.Devices) >= int(zb0002) {
+			z.Devices = (z.Devices)[:zb0002]
+		} else {
+			z.Devices = make([]Mark, zb0002)
+		}
+		for za0001 := range z.Devices {
+			bts, err = z.Devices[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Devices", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Hold) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Devices {
+		s += z.Devices[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -445,10 +549,91 @@ func (z *Mark) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Output) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Measurement)
+	o = msgp.AppendString(o, z.Into)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Functions)))
+	for za0001 := range z.Functions {
+		o = msgp.AppendString(o, z.Functions[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Output) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Measurement, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Measurement")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Into, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Into")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Functions")
+			return
+		}
+		if cap(z.Functions) >= int(zb0002) {
+			z.Functions = (z.Functions)[:zb0002]
+		} else {
+			z.Functions = make([]string, zb0002)
+		}
+		for za0001 := range z.Functions {
+			z.Functions[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Functions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Output) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Measurement) + msgp.StringPrefixSize + len(z.Into) + msgp.ArrayHeaderSize
+	for za0001 := range z.Functions {
+		s += msgp.StringPrefixSize + len(z.Functions[za0001])
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendBool(o, z.Live)
 	o = msgp.AppendInt64(o, z.LiveFrom)
@@ -497,6 +682,22 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt(o, z.HandedOver)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LeftOut)))
+	for za0007 := range z.LeftOut {
+		o, err = z.LeftOut[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LeftOut", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Regained)))
+	for za0008 := range z.Regained {
+		o, err = z.Regained[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Regained", za0008)
+			return
+		}
+	}
 	return
 }
 
@@ -667,6 +868,48 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeftOut")
+			return
+		}
+		if cap(z.LeftOut) >= int(zb0008) {
+			z.LeftOut = (z.LeftOut)[:zb0008]
+		} else {
+			z.LeftOut = make([]Mark, zb0008)
+		}
+		for za0007 := range z.LeftOut {
+			bts, err = z.LeftOut[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeftOut", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Regained")
+			return
+		}
+		if cap(z.Regained) >= int(zb0009) {
+			z.Regained = (z.Regained)[:zb0009]
+		} else {
+			z.Regained = make([]Mark, zb0009)
+		}
+		for za0008 := range z.Regained {
+			bts, err = z.Regained[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Regained", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -705,7 +948,14 @@ func (z *Report) Msgsize() (s int) {
 	for za0006 := range z.Ended {
 		s += z.Ended[za0006].Msgsize()
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.ArrayHeaderSize
+	for za0007 := range z.LeftOut {
+		s += z.LeftOut[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.Regained {
+		s += z.Regained[za0008].Msgsize()
+	}
 	return
 }
 
@@ -765,8 +1015,8 @@ func (z Span) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Reads)))
@@ -782,6 +1032,15 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Every)
 	o = msgp.AppendBool(o, z.Silence)
+	if z.Writes == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Writes.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Writes")
+			return
+		}
+	}
 	return
 }
 
@@ -860,6 +1119,25 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Writes = nil
+		} else {
+			if z.Writes == nil {
+				z.Writes = new(Output)
+			}
+			bts, err = z.Writes.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Writes")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -882,6 +1160,11 @@ func (z *Spec) Msgsize() (s int) {
 		}
 	}
 	s += msgp.Int64Size + msgp.BoolSize
+	if z.Writes == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Writes.Msgsize()
+	}
 	return
 }
 
@@ -1064,84 +1347,149 @@ func (z *Step) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
-	// string "Spec"
-	o = append(o, 0x8b, 0xa4, 0x53, 0x70, 0x65, 0x63)
-	o, err = z.Spec.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Spec")
-		return
+	// check for omitted fields
+	zb0001Len := uint32(16)
+	var zb0001Mask uint16 /* 16 bits */
+	_ = zb0001Mask
+	if z.Hold == nil {
+		zb0001Len--
+		zb0001Mask |= 0x4000
 	}
-	// string "Round"
-	o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
-	o = msgp.AppendUint64(o, z.Round)
-	// string "Due"
-	o = append(o, 0xa3, 0x44, 0x75, 0x65)
-	o = msgp.AppendInt64(o, z.Due)
-	// string "Horizon"
-	o = append(o, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
-	o = msgp.AppendInt64(o, z.Horizon)
-	// string "Reached"
-	o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
-	o = msgp.AppendInt64(o, z.Reached)
-	// string "Fresh"
-	o = append(o, 0xa5, 0x46, 0x72, 0x65, 0x73, 0x68)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Fresh)))
-	for za0001 := range z.Fresh {
-		o, err = z.Fresh[za0001].MarshalMsg(o)
+	if z.HoldVersion == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x8000
+	}
+	// variable map header, size zb0001Len
+	o = msgp.AppendMapHeader(o, zb0001Len)
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Spec"
+		o = append(o, 0xa4, 0x53, 0x70, 0x65, 0x63)
+		o, err = z.Spec.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Fresh", za0001)
+			err = msgp.WrapError(err, "Spec")
 			return
 		}
-	}
-	// string "Taken"
-	o = append(o, 0xa5, 0x54, 0x61, 0x6b, 0x65, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
-	for za0002 := range z.Taken {
-		o, err = z.Taken[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Taken", za0002)
-			return
+		// string "Round"
+		o = append(o, 0xa5, 0x52, 0x6f, 0x75, 0x6e, 0x64)
+		o = msgp.AppendUint64(o, z.Round)
+		// string "Due"
+		o = append(o, 0xa3, 0x44, 0x75, 0x65)
+		o = msgp.AppendInt64(o, z.Due)
+		// string "Horizon"
+		o = append(o, 0xa7, 0x48, 0x6f, 0x72, 0x69, 0x7a, 0x6f, 0x6e)
+		o = msgp.AppendInt64(o, z.Horizon)
+		// string "Reached"
+		o = append(o, 0xa7, 0x52, 0x65, 0x61, 0x63, 0x68, 0x65, 0x64)
+		o = msgp.AppendInt64(o, z.Reached)
+		// string "Fresh"
+		o = append(o, 0xa5, 0x46, 0x72, 0x65, 0x73, 0x68)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Fresh)))
+		for za0001 := range z.Fresh {
+			o, err = z.Fresh[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Fresh", za0001)
+				return
+			}
 		}
-	}
-	// string "Backlog"
-	o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Backlog)))
-	for za0003 := range z.Backlog {
-		o, err = z.Backlog[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Backlog", za0003)
-			return
+		// string "Taken"
+		o = append(o, 0xa5, 0x54, 0x61, 0x6b, 0x65, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
+		for za0002 := range z.Taken {
+			o, err = z.Taken[za0002].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Taken", za0002)
+				return
+			}
 		}
-	}
-	// string "Holdings"
-	o = append(o, 0xa8, 0x48, 0x6f, 0x6c, 0x64, 0x69, 0x6e, 0x67, 0x73)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holdings)))
-	for za0004 := range z.Holdings {
-		o, err = z.Holdings[za0004].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Holdings", za0004)
-			return
+		// string "Backlog"
+		o = append(o, 0xa7, 0x42, 0x61, 0x63, 0x6b, 0x6c, 0x6f, 0x67)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Backlog)))
+		for za0003 := range z.Backlog {
+			o, err = z.Backlog[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Backlog", za0003)
+				return
+			}
 		}
-	}
-	// string "Ended"
-	o = append(o, 0xa5, 0x45, 0x6e, 0x64, 0x65, 0x64)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Ended)))
-	for za0005 := range z.Ended {
-		o, err = z.Ended[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Ended", za0005)
-			return
+		// string "Holdings"
+		o = append(o, 0xa8, 0x48, 0x6f, 0x6c, 0x64, 0x69, 0x6e, 0x67, 0x73)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Holdings)))
+		for za0004 := range z.Holdings {
+			o, err = z.Holdings[za0004].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Holdings", za0004)
+				return
+			}
 		}
-	}
-	// string "Given"
-	o = append(o, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x6e)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Given)))
-	for za0006 := range z.Given {
-		o, err = z.Given[za0006].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Given", za0006)
-			return
+		// string "Ended"
+		o = append(o, 0xa5, 0x45, 0x6e, 0x64, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Ended)))
+		for za0005 := range z.Ended {
+			o, err = z.Ended[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Ended", za0005)
+				return
+			}
+		}
+		// string "Given"
+		o = append(o, 0xa5, 0x47, 0x69, 0x76, 0x65, 0x6e)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Given)))
+		for za0006 := range z.Given {
+			o, err = z.Given[za0006].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Given", za0006)
+				return
+			}
+		}
+		// string "Unchecked"
+		o = append(o, 0xa9, 0x55, 0x6e, 0x63, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Unchecked)))
+		for za0007 := range z.Unchecked {
+			o, err = z.Unchecked[za0007].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Unchecked", za0007)
+				return
+			}
+		}
+		// string "Restored"
+		o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Restored)))
+		for za0008 := range z.Restored {
+			o, err = z.Restored[za0008].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Restored", za0008)
+				return
+			}
+		}
+		// string "LeftOut"
+		o = append(o, 0xa7, 0x4c, 0x65, 0x66, 0x74, 0x4f, 0x75, 0x74)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.LeftOut)))
+		for za0009 := range z.LeftOut {
+			o, err = z.LeftOut[za0009].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "LeftOut", za0009)
+				return
+			}
+		}
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+			// string "Hold"
+			o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
+			if z.Hold == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Hold.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Hold")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+			// string "HoldVersion"
+			o = append(o, 0xab, 0x48, 0x6f, 0x6c, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint64(o, z.HoldVersion)
 		}
 	}
 	return
@@ -1309,6 +1657,86 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Unchecked":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unchecked")
+				return
+			}
+			if cap(z.Unchecked) >= int(zb0008) {
+				z.Unchecked = (z.Unchecked)[:zb0008]
+			} else {
+				z.Unchecked = make([]Mark, zb0008)
+			}
+			for za0007 := range z.Unchecked {
+				bts, err = z.Unchecked[za0007].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unchecked", za0007)
+					return
+				}
+			}
+		case "Restored":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restored")
+				return
+			}
+			if cap(z.Restored) >= int(zb0009) {
+				z.Restored = (z.Restored)[:zb0009]
+			} else {
+				z.Restored = make([]Mark, zb0009)
+			}
+			for za0008 := range z.Restored {
+				bts, err = z.Restored[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restored", za0008)
+					return
+				}
+			}
+		case "LeftOut":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LeftOut")
+				return
+			}
+			if cap(z.LeftOut) >= int(zb0010) {
+				z.LeftOut = (z.LeftOut)[:zb0010]
+			} else {
+				z.LeftOut = make([]Mark, zb0010)
+			}
+			for za0009 := range z.LeftOut {
+				bts, err = z.LeftOut[za0009].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LeftOut", za0009)
+					return
+				}
+			}
+		case "Hold":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Hold = nil
+			} else {
+				if z.Hold == nil {
+					z.Hold = new(Hold)
+				}
+				bts, err = z.Hold.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Hold")
+					return
+				}
+			}
+		case "HoldVersion":
+			z.HoldVersion, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HoldVersion")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1323,7 +1751,7 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Watch) Msgsize() (s int) {
-	s = 1 + 5 + z.Spec.Msgsize() + 6 + msgp.Uint64Size + 4 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize
+	s = 3 + 5 + z.Spec.Msgsize() + 6 + msgp.Uint64Size + 4 + msgp.Int64Size + 8 + msgp.Int64Size + 8 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Fresh {
 		s += z.Fresh[za0001].Msgsize()
 	}
@@ -1347,5 +1775,24 @@ func (z *Watch) Msgsize() (s int) {
 	for za0006 := range z.Given {
 		s += z.Given[za0006].Msgsize()
 	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0007 := range z.Unchecked {
+		s += z.Unchecked[za0007].Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0008 := range z.Restored {
+		s += z.Restored[za0008].Msgsize()
+	}
+	s += 8 + msgp.ArrayHeaderSize
+	for za0009 := range z.LeftOut {
+		s += z.LeftOut[za0009].Msgsize()
+	}
+	s += 5
+	if z.Hold == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Hold.Msgsize()
+	}
+	s += 12 + msgp.Uint64Size
 	return
 }

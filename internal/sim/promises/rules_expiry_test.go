@@ -177,17 +177,15 @@ func (r *rig) loseAllPoints(turn uint64) (hours []int64, sums map[int64]float64)
 	return hours, sums
 }
 
-// staysFinal writes into the final windows. Once their statistics are deleted as well, they follow their points again.
+// staysFinal writes into the final windows. They stay so even once their statistics are deleted.
 func (r *rig) staysFinal(hours []int64, sums map[int64]float64) {
 	r.put("a", 0, hours[0]+1, time.Hour, 10, 10)
 	r.Sleep(time.Minute)
 	r.Must(r.hasPoints("a_sum", sums)())
 
 	r.deleteAll(chart.Deletion{Selectors: []string{"a", "a_sum"}})
-	for i := range int64(2) {
-		r.put("a", 0, hours[0]+i, 0, 1)
-		r.Await(time.Minute, r.hasPoints("a_sum", map[int64]float64{hours[0]: float64(i + 1)}))
-	}
+	r.put("a", 0, hours[0]-anHour, time.Hour, 1, 1)
+	r.Await(time.Minute, r.hasPoints("a_sum", map[int64]float64{hours[0] - anHour: 1}))
 }
 
 func TestAWindowStaysFinalWhenItsDeviceHasLostAllPoints(t *testing.T) {

@@ -43,8 +43,7 @@ func (s *Service) serveSpared(ctx context.Context, req *leaders.SparedRequest) (
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 	}
-	r, err := s.leader(req.Group)
-	if err != nil {
+	if _, err := s.leader(req.Group); err != nil {
 		return nil, err
 	}
 	sel := &Selection{
@@ -54,17 +53,11 @@ func (s *Service) serveSpared(ctx context.Context, req *leaders.SparedRequest) (
 	if err != nil {
 		return nil, err
 	}
-	isUnlisted := func(name series.Series) bool {
-		_, listed := slices.BinarySearch(req.Devices, name.Device)
+	views := slices.DeleteFunc(reading.Views, func(v View) bool {
+		_, listed := slices.BinarySearch(req.Devices, v.Series.Device)
 		return !listed && len(req.Devices) > 0
-	}
-	values, err := s.sparedOf(ctx, req.Group, req.Index, sel, slices.DeleteFunc(reading.Views, func(v View) bool { return isUnlisted(v.Series) }))
-	if req.Traces {
-		values = append(values, slices.DeleteFunc(r.state.Traces(req.Index, nil), func(t retention.Spared) bool {
-			return isUnlisted(t.Series) || !t.Value.Within(req.First, req.Last) ||
-				!slices.ContainsFunc(selectors, func(one selector.Selector) bool { return one.Matches(t.Series) })
-		})...)
-	}
+	})
+	values, err := s.sparedOf(ctx, req.Group, req.Index, sel, views)
 	return &leaders.SparedReply{Values: values}, err
 }
 

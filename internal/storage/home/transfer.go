@@ -49,6 +49,11 @@ func (s *Service) serveHalt(ctx context.Context, req *regroup.HaltRequest) (*rpc
 	if err != nil {
 		return nil, err
 	}
+	if !req.Halt.Lift && s.Control.Topology().HasRules { // a rule that its takers have begun must see the results that leave
+		if err := s.WatchRules(ctx, r.watcher()); err != nil {
+			return nil, err
+		}
+	}
 	index, result, err := r.propose(ctx, &req.Halt, nil)
 	if err != nil {
 		return nil, err

@@ -43,9 +43,6 @@ func (p *pageCopy) run(ctx context.Context) error {
 	if err := p.align(ctx, false); err != nil {
 		return err
 	}
-	if err := p.offer(ctx, &state.Bestow{Values: p.page.Traces, Traces: true}); err != nil {
-		return err
-	}
 	if err := p.offer(ctx, &state.Bestow{Values: p.page.Spared, Lost: p.page.Lost}); err != nil {
 		return err
 	}

@@ -62,7 +62,6 @@ func (r *replica) describeChanges(ctx context.Context, leaving []state.Leaving, 
 	for _, one := range leaving {
 		sel.IDs = append(sel.IDs, one.ID)
 	}
-	page.Traces = r.state.Traces(page.Index, sel.IDs)
 	outlines, err := r.svc.Read(ctx, r.group, page.Index, sel)
 	if err != nil {
 		return err

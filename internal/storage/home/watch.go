@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/rpc"
-	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -32,14 +30,6 @@ func (s *Service) Watcher(group cluster.GroupID) (Watcher, error) {
 		return Watcher{}, err
 	}
 	return r.watcher(), nil
-}
-
-func (s *Service) serveRecheck(ctx context.Context, req *leaders.RecheckRequest) (*rpc.Empty, error) {
-	w, err := s.Watcher(req.Group)
-	if err != nil {
-		return nil, err
-	}
-	return &rpc.Empty{}, w.Commit(ctx, &req.Entry)
 }
 
 func (r *replica) watcher() Watcher { return Watcher{r.group, r.state, r} }

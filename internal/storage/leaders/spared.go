@@ -14,14 +14,13 @@ import (
 )
 
 //go:generate go tool msgp -file spared.go -o spared_gen.go -io=false -tests=false
-//msgp:vartuple BestowRequest SparedRequest SparedReply RecheckRequest
+//msgp:vartuple BestowRequest SparedRequest SparedReply
 //msgp:replace cluster.GroupID with:uint32
 
 // Package home serves these. They need cluster.Version7.
 var (
-	BestowMethod  = rpc.NewMethod[BestowRequest, rpc.Empty]("home.Bestow")
-	SparedMethod  = rpc.NewMethod[SparedRequest, SparedReply]("home.Spared")
-	RecheckMethod = rpc.NewMethod[RecheckRequest, rpc.Empty]("home.Recheck")
+	BestowMethod = rpc.NewMethod[BestowRequest, rpc.Empty]("home.Bestow")
+	SparedMethod = rpc.NewMethod[SparedRequest, SparedReply]("home.Spared")
 )
 
 // BestowRequest has a Modulus and a Generation as a part of a write has.
@@ -40,17 +39,10 @@ type SparedRequest struct {
 	Devices           []string // sorted; if not empty, only these count
 	First, Last       int64
 	Clock             int64
-	Traces            bool // the series' traces come too
 }
 
 // SparedReply answers that.
 type SparedReply struct{ Values []retention.Spared }
-
-// RecheckRequest may go to any group, whichever has the devices.
-type RecheckRequest struct {
-	Group cluster.GroupID
-	Entry state.Recheck
-}
 
 // valuesPerCall keeps a call small, though each value may be 4 KiB of text.
 const valuesPerCall = 1024
@@ -113,18 +105,6 @@ func (c *Client) Bestow(ctx context.Context, entry state.Bestow, since cluster.C
 		}
 		return nil
 	})
-}
-
-// Recheck returns once a cut covers the entry, even if that has no device. It may be repeated.
-func (c *Client) Recheck(ctx context.Context, group cluster.GroupID, entry state.Recheck) error {
-	req := RecheckRequest{Group: group, Entry: entry}
-	for rest := entry.Devices; ; {
-		n := min(len(rest), valuesPerCall)
-		req.Entry.Devices, rest = rest[:n], rest[n:]
-		if _, err := route.Call(ctx, c.Router, group, RecheckMethod, &req); err != nil || len(rest) == 0 {
-			return err
-		}
-	}
 }
 
 // ListSpared returns the values that a request picks.

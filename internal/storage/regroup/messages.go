@@ -87,7 +87,6 @@ type Changes struct {
 	Barred  []state.Barred
 	Cutoffs []retention.Rule
 	Spared  []retention.Spared // of its series; it needs cluster.Version7
-	Traces  []retention.Spared // likewise
 	Lost    []retention.Lost   // of those, and in the first page of the others that leave; it needs cluster.Version8
 }
 

@@ -257,8 +257,8 @@ func (z ChangedRun) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint32(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletes)))
@@ -309,19 +309,11 @@ func (z *Changes) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Traces)))
-	for za0007 := range z.Traces {
-		o, err = z.Traces[za0007].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Traces", za0007)
-			return
-		}
-	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
-	for za0008 := range z.Lost {
-		o, err = z.Lost[za0008].MarshalMsg(o)
+	for za0007 := range z.Lost {
+		o, err = z.Lost[za0007].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Lost", za0008)
+			err = msgp.WrapError(err, "Lost", za0007)
 			return
 		}
 	}
@@ -482,39 +474,18 @@ func (z *Changes) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0008 uint32
 		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Traces")
-			return
-		}
-		if cap(z.Traces) >= int(zb0008) {
-			z.Traces = (z.Traces)[:zb0008]
-		} else {
-			z.Traces = make([]retention.Spared, zb0008)
-		}
-		for za0007 := range z.Traces {
-			bts, err = z.Traces[za0007].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Traces", za0007)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
 			err = msgp.WrapError(err, "Lost")
 			return
 		}
-		if cap(z.Lost) >= int(zb0009) {
-			z.Lost = (z.Lost)[:zb0009]
+		if cap(z.Lost) >= int(zb0008) {
+			z.Lost = (z.Lost)[:zb0008]
 		} else {
-			z.Lost = make([]retention.Lost, zb0009)
+			z.Lost = make([]retention.Lost, zb0008)
 		}
-		for za0008 := range z.Lost {
-			bts, err = z.Lost[za0008].UnmarshalMsg(bts)
+		for za0007 := range z.Lost {
+			bts, err = z.Lost[za0007].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Lost", za0008)
+				err = msgp.WrapError(err, "Lost", za0007)
 				return
 			}
 		}
@@ -560,12 +531,8 @@ func (z *Changes) Msgsize() (s int) {
 		s += z.Spared[za0006].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0007 := range z.Traces {
-		s += z.Traces[za0007].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0008 := range z.Lost {
-		s += z.Lost[za0008].Msgsize()
+	for za0007 := range z.Lost {
+		s += z.Lost[za0007].Msgsize()
 	}
 	return
 }

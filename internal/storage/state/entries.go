@@ -420,8 +420,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Watch)
 	case kindHandOver:
 		e = new(HandOver)
-	case kindRecheck:
-		e = new(Recheck)
+	case kindAwait:
+		e = new(Await)
 	case kindEvaluate:
 		e = new(Evaluate)
 	case kindRenew:

@@ -51,13 +51,13 @@ func (s *State) Vacancies() (vacant []uint32, leaving int) {
 		more = len(rest) > seriesPerPause
 		for _, r := range rest[:min(len(rest), seriesPerPause)] {
 			id = r.id + 1
-			if !r.leaving() || s.claimed(r.id) || s.maySpare(r) || s.hasTrace(r) {
+			if !r.leaving() || s.claimed(r.id) || s.maySpare(r) {
 				continue
 			}
 			switch known := s.manifest.dormant[r.id]; {
 			case known.file == nil || known.file.shelf == nil:
 				delete(s.manifest.dormant, r.id)
-				if r.vacant() && !s.sparings.everHas(r.id) && s.lossIsSettled(r) && !s.rulesNeed(r) {
+				if r.vacant() && !s.sparings.everHas(r.id) && s.lossIsSettled(r) && !s.isMarked(r.device) {
 					vacant = append(vacant, r.id)
 				} else {
 					leaving++
@@ -101,7 +101,7 @@ func (s *State) PlanForget(ids []uint32) (*Forget, error) {
 func (f *Forget) apply(s *State, _ []byte) *Result {
 	gone := map[*record]bool{}
 	for _, id := range f.Series {
-		if r := s.index.byID(id); r != nil && r.vacant() && !s.sparings.everHas(id) && s.lossIsSettled(r) && !s.rulesNeed(r) &&
+		if r := s.index.byID(id); r != nil && r.vacant() && !s.sparings.everHas(id) && s.lossIsSettled(r) && !s.isMarked(r.device) &&
 			(r.device.shelved == noSpan || f.Checked >= s.LastShelve) {
 			s.outlive(r)
 			s.sparings.remove(id)

@@ -67,7 +67,7 @@ func (s *State) WithinRetention(part []byte, points []uint32, now int64) bool {
 // applyRules gives a new series its rule.
 func (s *State) applyRules(r *record) {
 	r.rule = s.rules.placeOf(r, 0)
-	if r.keepFrom = s.rules.openFrom(r.rule); s.followsGiver(r) {
+	if r.keepFrom = s.rules.openFrom(r.rule); s.opensWide(r) {
 		r.keepFrom = math.MinInt64
 	}
 }

@@ -203,7 +203,7 @@ func (s *State) decode(data []byte) error {
 	}
 	s.restoreRules(header.Rules, header.Eras)
 	s.restoreBars(header.Bars)
-	s.watches = watchesOf(header.Watches)
+	s.watches = watchesOf(header.Watches, s.Applied)
 	s.countRetired()
 	return nil
 }

@@ -37,8 +37,6 @@ type Bestow struct {
 	// expired, or will have by the time Clock if that is not zero.
 	Mirror bool
 	Clock  int64
-	// Traces says that only the values' times count, as the series' traces. With Mirror, each loses its own unless that is later.
-	Traces bool
 	// Lost adds to the series' records of lost spans, or with Mirror replaces them. It needs a KeepLosses.
 	Lost []retention.Lost
 }

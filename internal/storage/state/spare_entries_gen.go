@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Bestow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.By.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "By")
@@ -29,7 +29,6 @@ func (z *Bestow) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Mirror)
 	o = msgp.AppendInt64(o, z.Clock)
-	o = msgp.AppendBool(o, z.Traces)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lost)))
 	for za0002 := range z.Lost {
 		o, err = z.Lost[za0002].MarshalMsg(o)
@@ -111,14 +110,6 @@ func (z *Bestow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Traces, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Traces")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -158,7 +149,7 @@ func (z *Bestow) Msgsize() (s int) {
 	for za0001 := range z.Values {
 		s += z.Values[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	s += msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0002 := range z.Lost {
 		s += z.Lost[za0002].Msgsize()
 	}

@@ -210,16 +210,9 @@ func (s *State) bestow(e *Bestow) {
 			continue
 		}
 		r := s.define(given.Series)
-		if e.Traces && e.Mirror {
-			s.dropTrace(r)
-			continue
-		} else if e.Traces {
-			s.watches.addTrace(r.id, given.Value.T)
-			continue
-		}
 		purgeFrom := s.sparings.now(r.id).PurgeFrom
 		if e.Mirror {
-			s.leaveTrace(r)
+			s.noteUntold(r)
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
 			purgeFrom = s.giveUpExpired(r, given.Value, s.dueBefore(r, e.Clock))
 		}
@@ -254,12 +247,7 @@ func (s *State) giveUpExpired(r *record, value retention.Value, due int64) int64
 func (e *Bestow) changes(s *State, given retention.Spared) bool {
 	r := s.index.find(given.Series)
 	if r == nil {
-		return given.Value.Has && (!e.Traces || !e.Mirror)
-	}
-	if t, has := s.watches.traceAt(r.id, s.Applied); e.Traces && e.Mirror {
-		return has && t <= given.Value.T
-	} else if e.Traces {
-		return !has || t < given.Value.T
+		return given.Value.Has
 	}
 	own := s.sparings.now(r.id).Value
 	if e.Mirror {

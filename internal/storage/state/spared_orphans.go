@@ -31,7 +31,7 @@ func (s *State) dropOrphans(e *Retain, freed *freeing) {
 			dead[r.device] = !s.mayLive(r.device, everyFile)
 		}
 		if _, lasts := slices.BinarySearch(e.Forever, series.Field(r.name)); dead[r.device] && !lasts {
-			s.leaveTrace(r)
+			s.noteUntold(r)
 			s.recordUnread(r)
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
 			s.setSparing(r, retention.Value{}, max(r.keepFrom, s.sparings.now(r.id).PurgeFrom))

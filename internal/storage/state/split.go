@@ -96,7 +96,6 @@ func (s *State) disown(e *Split, split cluster.Split) {
 	for r := range s.eachSeries {
 		if !s.owns(r.device) {
 			eraser.erase(r)
-			s.dropTrace(r)
 		}
 	}
 }

@@ -237,9 +237,6 @@ func (s *State) eraseStrangers(homes cluster.Homes) bool {
 		if r.device != last {
 			last, stranger = r.device, homes.Of(r.device.key) != s.group
 		}
-		if stranger {
-			s.dropTrace(r)
-		}
 		if !stranger || r.leaving() && !s.mayShowShelved(r, everyFile) && !s.maySpare(r) {
 			continue
 		}

@@ -29,14 +29,8 @@ type watches struct {
 
 	beat    int64 // the Now of the last Evaluate, while there is an alert
 	outages []rule.Span
-	// Before this time, a series may have lost points to expiry of which it has no trace.
-	untold int64
-	traces map[uint32]trace // by series
-
-	// What backups need of the work that was left at an earlier index.
-	lags     []lag
-	erased   map[string]*erasedSpans // by device
-	erasedIn uint64                  // the latest Recheck.Epoch
+	untold  int64 // see watch_version7.go
+	lags    []lag // only in memory
 }
 
 type watch struct {
@@ -49,15 +43,22 @@ type watch struct {
 	holdings              map[string]rule.Holding
 	ended                 map[string]rule.Span
 	given                 []rule.Given // replace it rather than change it
+	unchecked, restored   rule.Marks
+	leftOut               rule.Marks
+	hold                  hold
 }
 
-func (w *watch) allMarks() [3]rule.Marks { return [...]rule.Marks{w.fresh, w.taken, w.backlog} }
+func (w *watch) allMarks() [4]rule.Marks {
+	return [...]rule.Marks{w.fresh, w.taken, w.backlog, w.unchecked}
+}
 
 func newWatch(stored *rule.Watch) *watch {
 	w := &watch{
 		spec: stored.Spec, round: stored.Round, due: stored.Due, horizon: stored.Horizon, reached: stored.Reached, given: stored.Given,
 		fresh: rule.MarksOf(stored.Fresh), taken: rule.MarksOf(stored.Taken), backlog: rule.MarksOf(stored.Backlog),
 		holdings: map[string]rule.Holding{}, ended: map[string]rule.Span{},
+		unchecked: rule.MarksOf(stored.Unchecked), restored: rule.MarksOf(stored.Restored), leftOut: rule.MarksOf(stored.LeftOut),
+		hold: newHold(stored.Hold, stored.HoldVersion),
 	}
 	for _, h := range stored.Holdings {
 		w.holdings[h.Device] = h
@@ -78,6 +79,7 @@ func (w *watch) stored() rule.Watch {
 	return rule.Watch{
 		Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon, Reached: w.reached, Given: w.given,
 		Fresh: w.fresh.List(), Taken: w.taken.List(), Backlog: w.backlog.List(), Holdings: w.listHoldings(), Ended: w.listEnded(),
+		Unchecked: w.unchecked.List(), Restored: w.restored.List(), LeftOut: w.leftOut.List(), Hold: w.hold.Hold, HoldVersion: w.hold.version,
 	}
 }
 
@@ -130,32 +132,20 @@ func (ws *watches) settle() {
 }
 
 func (ws *watches) stored() *storedWatches {
-	if ws.version == 0 && ws.erasedIn == 0 && len(ws.traces)+len(ws.erased) == 0 {
+	if ws.version == 0 {
 		return nil
 	}
-	stored := &storedWatches{Version: ws.version, Beat: ws.beat, Outages: ws.outages, Untold: ws.untold, Lags: ws.lags, ErasedIn: ws.erasedIn}
-	for _, id := range slices.Sorted(maps.Keys(ws.traces)) {
-		stored.Traces = append(stored.Traces, ws.traces[id])
-	}
-	for _, device := range slices.Sorted(maps.Keys(ws.erased)) {
-		stored.Erased = append(stored.Erased, *ws.erased[device])
-	}
+	stored := &storedWatches{Version: ws.version, Beat: ws.beat, Outages: ws.outages, Untold: ws.untold}
 	for _, w := range ws.all {
 		stored.Watches = append(stored.Watches, w.stored())
 	}
 	return stored
 }
 
-func watchesOf(stored *storedWatches) (ws watches) {
+func watchesOf(stored *storedWatches, index uint64) (ws watches) {
 	if stored != nil {
-		ws = watches{version: stored.Version, beat: stored.Beat, outages: stored.Outages, untold: stored.Untold, lags: stored.Lags, erasedIn: stored.ErasedIn}
-		ws.traces, ws.erased = map[uint32]trace{}, map[string]*erasedSpans{}
-		for _, t := range stored.Traces {
-			ws.traces[t.Series] = t
-		}
-		for _, e := range stored.Erased {
-			ws.erased[e.Of.Device] = &e
-		}
+		ws = watches{version: stored.Version, beat: stored.Beat, outages: stored.Outages, untold: stored.Untold}
+		ws.lags = []lag{{until: index, from: math.MinInt64}}
 		for i := range stored.Watches {
 			ws.all = append(ws.all, newWatch(&stored.Watches[i]))
 		}
@@ -166,7 +156,8 @@ func watchesOf(stored *storedWatches) (ws watches) {
 
 func (e *Watch) apply(s *State, _ []byte) *Result {
 	ws := &s.watches
-	if e.Version < ws.version {
+	isOlder := func(spec rule.Spec) bool { return !spec.IsCurrent() && len(ws.all) > 0 && ws.all[0].spec.IsCurrent() }
+	if e.Version < ws.version || slices.ContainsFunc(e.Specs, isOlder) {
 		return &Result{Stale: true}
 	}
 	s.noteLag()
@@ -179,7 +170,9 @@ func (e *Watch) apply(s *State, _ []byte) *Result {
 				anew.Holdings, anew.Ended, anew.Given = w.listHoldings(), w.listEnded(), w.given
 			}
 			former := w
-			if w = newWatch(&anew); former != nil {
+			if w = newWatch(&anew); former != nil && spec.IsCurrent() {
+				s.succeed(w, former)
+			} else if former != nil {
 				s.inheritMarks(w, former)
 			}
 		}
@@ -248,6 +241,12 @@ func (w *watch) report(r *rule.Report) {
 	for _, e := range r.Ended {
 		w.ended[e.Device] = e.Span
 	}
+	for _, m := range r.Regained {
+		w.leftOut.Remove(m.Device, m.Span)
+	}
+	for _, m := range r.LeftOut {
+		w.leftOut.Add(m.Device, m.Span)
+	}
 	w.release(r.Released)
 	for _, h := range r.Holdings {
 		if w.holdings[h.Device] = h; h.Open {
@@ -265,7 +264,7 @@ func (w *watch) release(devices []string) {
 		}
 		delete(w.holdings, device)
 	}
-	if len(hasLeft) == 0 {
+	if len(hasLeft) == 0 || !w.spec.IsCurrent() {
 		return
 	}
 	w.given = slices.Clone(w.given)
@@ -283,7 +282,11 @@ func (s *State) advance(w *watch, a *rule.Advance) {
 		for d := range s.eachWatched(w) {
 			s.addHistory(w, d, a.Horizon)
 		}
-		w.recheck(s.watches.erasedAt(s.Applied))
+		for r := range s.eachSeries {
+			if r == r.device.series[0] {
+				s.checkResults(w, r.device, nil)
+			}
+		}
 		w.doubtHoldings()
 	case w.due < a.LiveFrom:
 		for d := range s.eachWatched(w) {
@@ -301,6 +304,11 @@ func (s *State) advance(w *watch, a *rule.Advance) {
 		}
 	}
 	clear(w.fresh)
+	for _, m := range w.unchecked.List() {
+		w.backlog.Add(m.Device, m.Span)
+	}
+	clear(w.unchecked)
+	s.checkRestored(w)
 	if a.Horizon < w.horizon { // the clocks have gone back, and those times will be due again
 		for _, marks := range []rule.Marks{w.taken, w.backlog} {
 			for device := range marks {
@@ -329,7 +337,7 @@ func (w *watch) doubtHoldings() {
 func (s *State) eachWatched(w *watch) func(yield func(*device) bool) {
 	return func(yield func(*device) bool) {
 		for r := range s.eachSeries {
-			if r == r.device.series[0] && s.isWatched(w, r.device) && !yield(r.device) {
+			if r == r.device.series[0] && s.isWatched(w, r.device) && (w.spec.IsCurrent() || s.owns(r.device)) && !yield(r.device) {
 				return
 			}
 		}

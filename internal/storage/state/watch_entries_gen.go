@@ -8,6 +8,82 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Await) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Version)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
+	for za0001 := range z.Holds {
+		o, err = z.Holds[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Await) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holds")
+			return
+		}
+		if cap(z.Holds) >= int(zb0002) {
+			z.Holds = (z.Holds)[:zb0002]
+		} else {
+			z.Holds = make([]rule.Hold, zb0002)
+		}
+		for za0001 := range z.Holds {
+			bts, err = z.Holds[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holds", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Await) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Holds {
+		s += z.Holds[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Evaluate) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -99,8 +175,8 @@ func (z *Evaluate) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *HandOver) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Checked)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
@@ -111,6 +187,7 @@ func (z *HandOver) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.ID)
 	return
 }
 
@@ -160,6 +237,14 @@ func (z *HandOver) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -178,82 +263,7 @@ func (z *HandOver) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Recheck) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Epoch)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
-	for za0001 := range z.Devices {
-		o, err = z.Devices[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Devices", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Recheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Epoch")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Devices")
-			return
-		}
-		if cap(z.Devices) >= int(zb0002) {
-			z.Devices = (z.Devices)[:zb0002]
-		} else {
-			z.Devices = make([]rule.Given, zb0002)
-		}
-		for za0001 := range z.Devices {
-			bts, err = z.Devices[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Devices", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Recheck) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Devices {
-		s += z.Devices[za0001].Msgsize()
-	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -334,216 +344,38 @@ func (z *Watch) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *erasedSpans) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Of.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Of")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Until)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *erasedSpans) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Of.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Of")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Until")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *erasedSpans) Msgsize() (s int) {
-	s = 1 + z.Of.Msgsize() + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z lag) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Until)
-	o = msgp.AppendInt64(o, z.From)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *lag) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Until")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.From, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z lag) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *storedWatches) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
-	_ = zb0001Mask
-	if z.Traces == nil {
-		zb0001Len--
-		zb0001Mask |= 0x20
-	}
-	if z.Lags == nil {
-		zb0001Len--
-		zb0001Mask |= 0x40
-	}
-	if z.Erased == nil {
-		zb0001Len--
-		zb0001Mask |= 0x80
-	}
-	if z.ErasedIn == 0 {
-		zb0001Len--
-		zb0001Mask |= 0x100
-	}
-	// variable map header, size zb0001Len
-	o = append(o, 0x80|uint8(zb0001Len))
-
-	// skip if no fields are to be emitted
-	if zb0001Len != 0 {
-		// string "Version"
-		o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-		o = msgp.AppendUint64(o, z.Version)
-		// string "Watches"
-		o = append(o, 0xa7, 0x57, 0x61, 0x74, 0x63, 0x68, 0x65, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Watches)))
-		for za0001 := range z.Watches {
-			o, err = z.Watches[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Watches", za0001)
-				return
-			}
-		}
-		// string "Beat"
-		o = append(o, 0xa4, 0x42, 0x65, 0x61, 0x74)
-		o = msgp.AppendInt64(o, z.Beat)
-		// string "Outages"
-		o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
-		for za0002 := range z.Outages {
-			o, err = z.Outages[za0002].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Outages", za0002)
-				return
-			}
-		}
-		// string "Untold"
-		o = append(o, 0xa6, 0x55, 0x6e, 0x74, 0x6f, 0x6c, 0x64)
-		o = msgp.AppendInt64(o, z.Untold)
-		if (zb0001Mask & 0x20) == 0 { // if not omitted
-			// string "Traces"
-			o = append(o, 0xa6, 0x54, 0x72, 0x61, 0x63, 0x65, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Traces)))
-			for za0003 := range z.Traces {
-				// array header, size 3
-				o = append(o, 0x93)
-				o = msgp.AppendUint32(o, z.Traces[za0003].Series)
-				o = msgp.AppendInt64(o, z.Traces[za0003].T)
-				o = msgp.AppendUint64(o, z.Traces[za0003].Until)
-			}
-		}
-		if (zb0001Mask & 0x40) == 0 { // if not omitted
-			// string "Lags"
-			o = append(o, 0xa4, 0x4c, 0x61, 0x67, 0x73)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Lags)))
-			for za0004 := range z.Lags {
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, z.Lags[za0004].Until)
-				o = msgp.AppendInt64(o, z.Lags[za0004].From)
-			}
-		}
-		if (zb0001Mask & 0x80) == 0 { // if not omitted
-			// string "Erased"
-			o = append(o, 0xa6, 0x45, 0x72, 0x61, 0x73, 0x65, 0x64)
-			o = msgp.AppendArrayHeader(o, uint32(len(z.Erased)))
-			for za0005 := range z.Erased {
-				// array header, size 2
-				o = append(o, 0x92)
-				o, err = z.Erased[za0005].Of.MarshalMsg(o)
-				if err != nil {
-					err = msgp.WrapError(err, "Erased", za0005, "Of")
-					return
-				}
-				o = msgp.AppendUint64(o, z.Erased[za0005].Until)
-			}
-		}
-		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "ErasedIn"
-			o = append(o, 0xa8, 0x45, 0x72, 0x61, 0x73, 0x65, 0x64, 0x49, 0x6e)
-			o = msgp.AppendUint64(o, z.ErasedIn)
+	// map header, size 5
+	// string "Version"
+	o = append(o, 0x85, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint64(o, z.Version)
+	// string "Watches"
+	o = append(o, 0xa7, 0x57, 0x61, 0x74, 0x63, 0x68, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Watches)))
+	for za0001 := range z.Watches {
+		o, err = z.Watches[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Watches", za0001)
+			return
 		}
 	}
+	// string "Beat"
+	o = append(o, 0xa4, 0x42, 0x65, 0x61, 0x74)
+	o = msgp.AppendInt64(o, z.Beat)
+	// string "Outages"
+	o = append(o, 0xa7, 0x4f, 0x75, 0x74, 0x61, 0x67, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outages)))
+	for za0002 := range z.Outages {
+		o, err = z.Outages[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Outages", za0002)
+			return
+		}
+	}
+	// string "Untold"
+	o = append(o, 0xa6, 0x55, 0x6e, 0x74, 0x6f, 0x6c, 0x64)
+	o = msgp.AppendInt64(o, z.Untold)
 	return
 }
 
@@ -621,155 +453,6 @@ func (z *storedWatches) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Untold")
 				return
 			}
-		case "Traces":
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Traces")
-				return
-			}
-			if cap(z.Traces) >= int(zb0004) {
-				z.Traces = (z.Traces)[:zb0004]
-			} else {
-				z.Traces = make([]trace, zb0004)
-			}
-			for za0003 := range z.Traces {
-				var zb0005 uint32
-				zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Traces", za0003)
-					return
-				}
-				for zb0005 > 0 {
-					z.Traces[za0003].Series, bts, err = msgp.ReadUint32Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Traces", za0003, "Series")
-						return
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					z.Traces[za0003].T, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Traces", za0003, "T")
-						return
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					z.Traces[za0003].Until, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Traces", za0003, "Until")
-						return
-					}
-					if zb0005--; zb0005 == 0 {
-						break
-					}
-					for ; zb0005 > 0; zb0005-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		case "Lags":
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Lags")
-				return
-			}
-			if cap(z.Lags) >= int(zb0006) {
-				z.Lags = (z.Lags)[:zb0006]
-			} else {
-				z.Lags = make([]lag, zb0006)
-			}
-			for za0004 := range z.Lags {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Lags", za0004)
-					return
-				}
-				for zb0007 > 0 {
-					z.Lags[za0004].Until, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lags", za0004, "Until")
-						return
-					}
-					if zb0007--; zb0007 == 0 {
-						break
-					}
-					z.Lags[za0004].From, bts, err = msgp.ReadInt64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Lags", za0004, "From")
-						return
-					}
-					if zb0007--; zb0007 == 0 {
-						break
-					}
-					for ; zb0007 > 0; zb0007-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		case "Erased":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Erased")
-				return
-			}
-			if cap(z.Erased) >= int(zb0008) {
-				z.Erased = (z.Erased)[:zb0008]
-			} else {
-				z.Erased = make([]erasedSpans, zb0008)
-			}
-			for za0005 := range z.Erased {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Erased", za0005)
-					return
-				}
-				for zb0009 > 0 {
-					bts, err = z.Erased[za0005].Of.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Erased", za0005, "Of")
-						return
-					}
-					if zb0009--; zb0009 == 0 {
-						break
-					}
-					z.Erased[za0005].Until, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Erased", za0005, "Until")
-						return
-					}
-					if zb0009--; zb0009 == 0 {
-						break
-					}
-					for ; zb0009 > 0; zb0009-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
-				}
-			}
-		case "ErasedIn":
-			z.ErasedIn, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "ErasedIn")
-				return
-			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -792,72 +475,6 @@ func (z *storedWatches) Msgsize() (s int) {
 	for za0002 := range z.Outages {
 		s += z.Outages[za0002].Msgsize()
 	}
-	s += 7 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize + (len(z.Traces) * (16 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size)) + 5 + msgp.ArrayHeaderSize + (len(z.Lags) * (12 + msgp.Uint64Size + msgp.Int64Size)) + 7 + msgp.ArrayHeaderSize
-	for za0005 := range z.Erased {
-		s += 1 + z.Erased[za0005].Of.Msgsize() + msgp.Uint64Size
-	}
-	s += 9 + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z trace) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint32(o, z.Series)
-	o = msgp.AppendInt64(o, z.T)
-	o = msgp.AppendUint64(o, z.Until)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *trace) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Series, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Series")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.T, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "T")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Until")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z trace) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size
+	s += 7 + msgp.Int64Size
 	return
 }

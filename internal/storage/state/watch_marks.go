@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/rule"
 )
 
@@ -26,21 +25,37 @@ func (s *State) mark(d *device, first, last int64) {
 	}
 }
 
+// markerOf returns how a writer's points are marked. Any results that a restore brings are of the points as its backup had them.
+func (s *State) markerOf(by Writer) func(d *device, first, last int64) {
+	if by.Epoch == 0 {
+		return s.mark
+	}
+	return func(d *device, first, last int64) {
+		s.mark(d, first, last)
+		for _, w := range s.watches.all {
+			if w.round != 0 && w.mayWriteTo(d) {
+				w.restored.Add(d.key, rule.Including(first, last))
+			}
+		}
+	}
+}
+
 // markWrite follows the write at hand. The copies of a transfer are marked once it settles.
 func (s *State) markWrite(by Writer) {
 	if len(s.watches.all) == 0 || by.Copies() {
 		return
 	}
+	mark := s.markerOf(by)
 	for i := range s.stretches {
 		if st := &s.stretches[i]; st.part != nil {
-			s.markPart(st.part)
+			s.markPart(st.part, mark)
 		} else if first, last := st.row.Span(); first < s.watches.horizon {
-			s.mark(s.index.byID(st.first).device, first, last)
+			mark(s.index.byID(st.first).device, first, last)
 		}
 	}
 }
 
-func (s *State) markPart(part []byte) {
+func (s *State) markPart(part []byte, mark func(d *device, first, last int64)) {
 	reader := batch.Scan(part)
 	defer reader.Close()
 	var (
@@ -62,7 +77,7 @@ func (s *State) markPart(part []byte) {
 			for n < len(t) && uint64(t[n]-t[n-1]) < uint64(markGap) {
 				n++
 			}
-			s.mark(r.device, t[0], t[n-1])
+			mark(r.device, t[0], t[n-1])
 			t = t[n:]
 		}
 	}
@@ -73,34 +88,38 @@ func (s *State) markFiles(files []manifest.Built, by Writer) {
 	if len(s.watches.all) == 0 || by.Copies() {
 		return
 	}
+	mark := s.markerOf(by)
 	for _, built := range files {
 		for _, run := range built.Runs {
 			var marked *device
 			for id := range run.EachSeries {
 				if d := s.index.byID(id).device; d != marked {
 					marked = d
-					s.mark(d, run.First, run.Last)
+					mark(d, run.First, run.Last)
 				}
 			}
 		}
 	}
 }
 
-// markErasure comes before a user's erasure of [first, last]. It marks only where the series has points, and no final window.
+// markErasure comes before a user's erasure of [first, last]. It marks only where the series has points.
 func (s *State) markErasure(r *record, first, last int64) {
 	if len(s.watches.all) == 0 {
 		return
 	}
 	erased := s.extent(r).Meet(rule.Including(first, last))
 	for _, w := range s.watches.all {
-		if !erased.Empty() && w.reads(r) {
-			span := erased.Meet(rule.Span{From: s.intactFrom(r, w.spec.Every), To: w.horizon})
-			w.fresh.Add(r.device.key, span)
-			s.watches.noteErased(r.device.key, []string{r.name}, span)
+		if erased.Empty() || !w.reads(r) {
+			continue
 		}
+		from := int64(math.MinInt64)
+		if !w.spec.IsCurrent() {
+			from = s.intactFrom(r, w.spec.Every)
+		}
+		w.fresh.Add(r.device.key, erased.Meet(rule.Span{From: from, To: w.horizon}))
 	}
-	if first < r.keepFrom && s.maySpare(r) || s.sparings.now(r.id).Value.Within(first, last) {
-		s.leaveTrace(r)
+	if first < r.keepFrom && s.maySpare(r) {
+		s.noteUntold(r)
 	}
 }
 
@@ -129,32 +148,37 @@ func (s *State) addHistory(w *watch, d *device, horizon int64) {
 		if w.spec.Every == 0 && !all.Empty() {
 			all.To = horizon
 		}
+		if w.spec.IsCurrent() && w.spec.Every > 0 {
+			for _, lost := range s.lostAtMost(r) { // the rule may have left out its last windows
+				w.backlog.Add(d.key, rule.Including(lost.Last, lost.Last).Meet(rule.Span{From: math.MinInt64, To: horizon}))
+			}
+		}
 		w.backlog.Add(d.key, all.Meet(rule.Span{From: math.MinInt64, To: horizon}))
 	}
 }
 
-// inheritMarks is for a rule that begins anew, since its history cannot show where points have been deleted.
-func (s *State) inheritMarks(w, former *watch) {
-	if w.spec.Every != former.spec.Every || w.spec.Silence || former.spec.Silence {
+// succeed is for a rule that begins anew. A round of its former self may yet write results, wherever that was due or marked.
+func (s *State) succeed(w, former *watch) {
+	w.hold, w.reached = former.hold, max(former.horizon, former.reached)
+	if w.spec.Every == former.spec.Every {
+		w.leftOut = former.leftOut
+	}
+	if w.spec.Silence {
 		return
 	}
-	w.given = former.given
 	for _, marks := range former.allMarks() {
 		for _, m := range marks.List() {
-			if w.spec.Every == 0 { // the deleted value held on
-				m.Span.To = max(m.Span.To, former.horizon)
-			}
 			if d := s.index.devices[m.Device]; d != nil && w.readsFrom(d) {
+				m.Span.From = former.startOf(m.Span.From)
 				w.backlog.Add(m.Device, m.Span)
 			}
 		}
 	}
 }
 
-// rulesNeed keeps a series in the index for its trace, or for its device's marks, since only its name leads to its results.
-func (s *State) rulesNeed(r *record) bool {
-	_, isTraced := s.watches.traces[r.id]
-	return isTraced || slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.earliestMark(r.device.key) < math.MaxInt64 })
+// isMarked keeps a device's series in the index, since their names lead to their results.
+func (s *State) isMarked(d *device) bool {
+	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.earliestMark(d.key) < math.MaxInt64 })
 }
 
 func (w *watch) earliestMark(device string) int64 {
@@ -165,44 +189,4 @@ func (w *watch) earliestMark(device string) int64 {
 		}
 	}
 	return earliest
-}
-
-func (s *State) hasStatistics(r *record) bool {
-	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.spec.Every > 0 && w.reads(r) })
-}
-
-// heldBack returns the latest cut-off up to one that leaves a series all its windows whose statistics are due or marked.
-func (s *State) heldBack(r *record, cutoff int64) int64 {
-	if s.followsGiver(r) {
-		return r.keepFrom
-	}
-	for _, w := range s.watches.all {
-		if w.spec.Every == 0 || cutoff <= r.keepFrom {
-			continue
-		}
-		windows := chart.Windows{Every: w.spec.Every}
-		if start, _ := windows.Of(min(w.due, w.earliestMark(r.device.key))); start < cutoff && w.reads(r) {
-			cutoff = start
-		}
-	}
-	return cutoff
-}
-
-// intactFrom returns a time from which a series has lost no point to expiry. With windows of some length, it is the start of one.
-// The spared value, or its trace, tells of that when the cut-off has gone back, as after a restore.
-func (s *State) intactFrom(r *record, every int64) int64 {
-	from, windows := r.keepFrom, chart.Windows{Every: max(every, 1)}
-	if start, _ := windows.Of(from); start >= s.watches.untold && !s.mayStoreExpired(r, start) {
-		from = start
-	}
-	if spared := s.sparings.now(r.id).Value; spared.Has {
-		from = max(from, rule.Shift(spared.T, 1))
-	}
-	if t, has := s.watches.traceAt(r.id, s.Applied); has {
-		from = max(from, rule.Shift(t, 1))
-	}
-	if start, last := windows.Of(from); start < from {
-		return rule.Shift(last, 1)
-	}
-	return from
 }

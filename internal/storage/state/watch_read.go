@@ -16,6 +16,8 @@ type WatchSummary struct {
 	Due, Horizon int64
 	// Of devices.
 	Fresh, Taken, Backlog, Open, Ended, Given int
+	// LeftOut counts the final windows of all devices that have no results, or the times at which episodes lack a start or an end.
+	LeftOut int
 }
 
 // Watches returns a summary of each rule's progress.
@@ -25,7 +27,13 @@ func (s *State) Watches() (all []WatchSummary) {
 	for _, w := range s.watches.all {
 		sum := WatchSummary{
 			Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon,
-			Fresh: len(w.fresh), Taken: len(w.taken), Backlog: len(w.backlog), Ended: len(w.ended), Given: len(w.given),
+			Fresh: len(w.fresh), Taken: len(w.taken), Backlog: len(w.backlog) + len(w.unchecked),
+			Ended: len(w.ended), Given: len(w.given) + len(w.restored),
+		}
+		for _, spans := range w.leftOut {
+			for _, span := range spans {
+				sum.LeftOut += int(span.Length() / uint64(max(1, w.spec.Every)))
+			}
 		}
 		for _, h := range w.holdings {
 			if h.Open {
@@ -118,15 +126,19 @@ func (w *watch) namesOn(d *device) (names []string) {
 	return names
 }
 
-// IntactFrom returns a time from which a series has lost no point to expiry. With windows of some length, it is the start of one.
-// Nothing is known to be intact of a series that the group does not have.
-func (s *State) IntactFrom(name series.Series, every int64) int64 {
+// SparedAt returns a time after which a series spares no value. It fails if the series surely spares none.
+func (s *State) SparedAt(name series.Series) (last int64, ok bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if r := s.index.find(name); r != nil && s.isHomeOf(r.device) {
-		return s.intactFrom(r, every)
+	r := s.index.find(name)
+	if r == nil {
+		return 0, false
 	}
-	return math.MaxInt64
+	logged := s.sparings.now(r.id).Value
+	if s.mayStoreExpired(r, s.purgeFrom(r)) {
+		return r.keepFrom - 1, true
+	}
+	return logged.T, logged.Has
 }
 
 // KeptFrom returns a series' cut-off.
@@ -184,12 +196,4 @@ func (s *State) HasWatchedPoint(name string, key series.Device, first, last int6
 	return w != nil && d != nil && first <= last && slices.ContainsFunc(d.series, func(r *record) bool {
 		return !series.IsStale(r.name) && w.reads(r) && rd.surelyHasPoints(r)
 	})
-}
-
-// WaitsForStatistics reports whether a series may have points before some time whose statistics are due or marked.
-func (s *State) WaitsForStatistics(name series.Series, before int64) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	r := s.index.find(name)
-	return r != nil && s.heldBack(r, before) < before
 }

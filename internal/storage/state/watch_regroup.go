@@ -19,7 +19,7 @@ func (s *State) splitWatches() {
 }
 
 func (w *watch) keepOnly(isOwn func(device string) bool) {
-	for _, marks := range w.allMarks() {
+	for _, marks := range [...]rule.Marks{w.fresh, w.taken, w.backlog, w.unchecked, w.restored, w.leftOut} {
 		maps.DeleteFunc(marks, func(device string, _ []rule.Span) bool { return !isOwn(device) })
 	}
 	maps.DeleteFunc(w.holdings, func(device string, _ rule.Holding) bool { return !isOwn(device) })
@@ -44,6 +44,9 @@ func (s *State) transferWatches(t *Transit, after cluster.Homes) {
 		}
 		wasOwn, isOwn := t == nil || t.Round.Before.Of(d.key) == s.group, after.Of(d.key) == s.group
 		for _, w := range s.watches.all {
+			if wasOwn && !isOwn && (w.round == 0 || w.restored[d.key] != nil) { // their taker may be past that
+				s.checkResults(w, d, w.restored[d.key])
+			}
 			switch {
 			case w.round == 0 || wasOwn == isOwn || !w.readsFrom(d):
 			case isOwn:
@@ -78,7 +81,7 @@ func (s *State) give(w *watch, d *device) {
 func (e *HandOver) apply(s *State, _ []byte) *Result {
 	w := s.watches.named(e.Name)
 	isArriving := func(g rule.Given) bool { return s.isArriving(g.Device) }
-	if w == nil || w.round == 0 || s.regroupedSince(e.Checked) || slices.ContainsFunc(e.Devices, isArriving) {
+	if w == nil || w.round == 0 || e.ID != 0 && e.ID != w.spec.ID || s.regroupedSince(e.Checked) || slices.ContainsFunc(e.Devices, isArriving) {
 		return &Result{Stale: true}
 	}
 	for _, g := range e.Devices {
@@ -86,13 +89,18 @@ func (e *HandOver) apply(s *State, _ []byte) *Result {
 			s.define(series.Series{Name: name, Device: g.Device})
 		}
 		for _, span := range g.Spans {
-			s.watches.noteErased(g.Device, g.Names, span)
-			w.fresh.Add(g.Device, span.Meet(rule.Span{From: math.MinInt64, To: w.horizon}))
+			marks := w.fresh
+			if g.Stored { // later ones may be of other windows, and a step that reaches the horizon sees to those
+				marks, span.From = w.unchecked, min(span.From, w.horizon-1)
+			}
+			marks.Add(g.Device, span.Meet(rule.Span{From: math.MinInt64, To: w.horizon}))
 			w.reached = max(w.reached, span.To)
 		}
 		if g.Holding.Open && !w.holdings[g.Device].Open {
 			w.holdings[g.Device] = g.Holding
-			w.backlog.Add(g.Device, rule.Span{From: g.Holding.Since, To: w.horizon}) // it may have ended before the next round
+			if w.spec.IsCurrent() { // it may have ended before the next round
+				w.backlog.Add(g.Device, rule.Span{From: g.Holding.Since, To: w.horizon})
+			}
 			w.doubtHolding(g.Device)
 			w.voidRound(s.Applied)
 		}
@@ -102,7 +110,7 @@ func (e *HandOver) apply(s *State, _ []byte) *Result {
 
 // followsGiver reports whether a series is a hidden copy that statistics read. Only its giver knows which of its points may expire.
 func (s *State) followsGiver(r *record) bool {
-	return len(s.watches.all) > 0 && s.isArriving(r.device.key) && s.hasStatistics(r)
+	return len(s.watches.all) > 0 && s.watches.all[0].spec.IsCurrent() && s.isArriving(r.device.key) && s.hasStatistics(r)
 }
 
 // isArriving reports whether a round is under way, before which a device was another group's.

@@ -1,0 +1,167 @@
+package rules
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// An episode reaches beyond the points that it rests on. So where those are lost, only the stored episodes tell what went on.
+//
+//	points     o  o  x  x  x  x           o  o  o        x: lost
+//	results       [ for | final ][ doubt  ][ for ]       no doubt if the last x is spared
+
+// findDoubt completes the finality of some episodes.
+func (r *round) findDoubt(ctx context.Context, results []result) error {
+	type shadow struct {
+		of       *result
+		from     int64
+		at, upTo int // its probes
+	}
+	var (
+		shadows []shadow
+		probes  []probe
+	)
+	for i := range results {
+		res := &results[i]
+		sources := r.sourcesOf(res.source)
+		for k, name := range sources {
+			enders := sources[k : k+1]
+			if r.Alert.IsSilence() {
+				enders = sources
+			}
+			for _, from := range r.unsparedEnds(name, res.source.Span) {
+				shadows = append(shadows, shadow{res, from, len(probes), len(probes) + len(enders)})
+				for _, ender := range enders {
+					probes = append(probes, probe{ender, from})
+				}
+			}
+		}
+		if r.Alert.IsSilence() {
+			res.final = withFalseSilences(res.final, res.points)
+		}
+	}
+	next, err := r.nearest(ctx, r.caller, probes, chart.First)
+	if err != nil {
+		return err
+	}
+	for _, s := range shadows {
+		last := int64(math.MaxInt64)
+		for _, p := range next[s.at:s.upTo] {
+			if p != nil {
+				last = min(last, p.T)
+			}
+		}
+		s.of.doubt = timesOf(append(s.of.doubt, rule.Including(s.from, rule.Shift(last, r.lasting()))))
+	}
+	return nil
+}
+
+// unsparedEnds returns the times after a series' lost spans from which its value is unknown, as far as that may last into a span.
+func (r *round) unsparedEnds(name series.Series, within rule.Span) (ends []int64) {
+	lost := r.group.State.LostAtMost(name)
+	spared, isSpared := r.group.State.SparedAt(name)
+	for i, span := range lost {
+		isLast := i == len(lost)-1
+		if span.First < within.To && (isLast || lost[i+1].Last >= within.From) && (!isSpared || spared < span.First || !isLast || r.Alert.IsSilence()) {
+			ends = append(ends, rule.Shift(span.Last, 1))
+		}
+	}
+	return ends
+}
+
+// withFalseSilences extends final times back to the start of any silence that runs into them, since the lost points may have ended it.
+func withFalseSilences(final times, points []chart.Point) times {
+	all := slices.Clone(final)
+	for i, span := range all {
+		if earlier := pointsIn(points, rule.Span{From: math.MinInt64, To: span.From}); len(earlier) > 0 && earlier[len(earlier)-1].V == 1 {
+			all[i].From = earlier[len(earlier)-1].T
+		}
+	}
+	return timesOf(all)
+}
+
+// episodesBefore returns the last stored point before some time, for the results that would add one in doubt.
+func (r *round) episodesBefore(ctx context.Context, results []result, t int64) (map[series.Series]*chart.Point, error) {
+	var probes []probe
+	for _, res := range results {
+		if len(res.doubt) > 0 && slices.ContainsFunc(res.points, func(p chart.Point) bool { return res.doubt.has(p.T) }) {
+			probes = append(probes, probe{res.series, t})
+		}
+	}
+	points, err := r.nearest(ctx, access.Unlimited, probes, chart.Last)
+	before := make(map[series.Series]*chart.Point, len(points))
+	for i, p := range points {
+		before[probes[i].series] = p
+	}
+	return before, err
+}
+
+// recallStarts is for the spans that seem to begin in a lost time, as at a spared value. It moves each back to the start of the
+// stored episode that goes on there. It returns the devices on which it has looked for one.
+func (r *round) recallStarts(ctx context.Context, batch []job, found spans) (recalled map[series.Device]bool, _ error) {
+	batch = slices.DeleteFunc(slices.Clone(batch), func(j job) bool { return len(found[j.device]) == 0 })
+	if len(batch) == 0 || r.Alert.IsSilence() {
+		return nil, nil
+	}
+	var starts rule.Span
+	for _, j := range batch {
+		own := found[j.device]
+		starts = starts.Join(rule.Including(own[0].From, own[len(own)-1].From))
+	}
+	lost, err := r.lostIn(ctx, batch, starts)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		probes  []probe
+		open    []*rule.Span
+		devices []series.Device
+	)
+	for i, j := range batch {
+		final := finalTimes(lost[i].spans, 0, 0)
+		for k, s := range found[j.device] {
+			if final.has(s.From) {
+				probes = append(probes, probe{episodesOf(r.Name, j.device), s.From + 1})
+				open, devices = append(open, &found[j.device][k]), append(devices, j.device)
+			}
+		}
+	}
+	lasts, err := r.nearest(ctx, access.Unlimited, probes, chart.Last)
+	recalled = map[series.Device]bool{}
+	for i, last := range lasts {
+		recalled[devices[i]] = true
+		if last != nil && last.V == 1 {
+			open[i].From = last.T
+		} else if r.isEpisode(*open[i]) && !slices.ContainsFunc(r.watch.LeftOut, func(m rule.Mark) bool { return m.Device == devices[i] }) {
+			r.noteLeftOut(rule.Mark{Device: devices[i], Span: rule.Including(open[i].From, open[i].From)})
+		}
+	}
+	return recalled, err
+}
+
+// recallOpenings does that for the findings whose start the last round did not have. An alert that was open keeps its start in any case.
+func (a *alerting) recallOpenings(ctx context.Context, findings []finding) error {
+	var batch []job
+	found := spans{}
+	for _, f := range findings {
+		if !f.known && len(f.spans) > 0 && f.spans[0].From < f.From {
+			batch, found[f.device] = append(batch, f.job), f.spans[:1]
+		}
+	}
+	recalled, err := a.recallStarts(ctx, batch, found)
+	for i := range findings {
+		if f := &findings[i]; recalled[f.device] {
+			if was := a.was[f.device]; was.Device != "" {
+				f.spans[0].From = min(f.spans[0].From, was.Since)
+			}
+			f.partial = false
+		}
+	}
+	return err
+}

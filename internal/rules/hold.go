@@ -1,0 +1,202 @@
+package rules
+
+import (
+	"context"
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// A group's own marks cannot tell it of points that are still to come: the statistics that a rule will feed to the next in a chain,
+// and the copies of a rename. So before each expiry its leader finds out, and logs holds.
+
+const (
+	// mostHeldDevices is how many a hold lists. If more are behind, all wait for them.
+	mostHeldDevices = 256
+	// surveyLife lets the groups that a node leads share a survey.
+	surveyLife = 2 * time.Second
+)
+
+var (
+	unstoredMethod = rpc.NewMethod[unstoredRequest, unstoredReply]("rules.Unstored")
+	watchMethod    = rpc.NewMethod[watchRequest, rpc.Empty]("rules.Watch")
+)
+
+// feeds reports whether a rule may write what another reads.
+func (p *program) feeds(other *program) bool {
+	return !p.Deleted && !other.Deleted && p.Store != nil && other.Store != nil && p.Store.Into == other.Store.Measurement
+}
+
+func (c *catalog) isFed(p *program) bool {
+	return slices.ContainsFunc(c.programs, func(other *program) bool { return other.feeds(p) })
+}
+
+func (c *catalog) isRead(p *program) bool { return slices.ContainsFunc(c.programs, p.feeds) }
+
+// logHolds brings a group's holds up to date.
+func (s *Service) logHolds(ctx context.Context, w home.Watcher, c *catalog) error {
+	t := s.Control.Topology()
+	if s.isIdle() || len(t.Retention) == 0 {
+		return nil
+	}
+	entry, isRenaming := &state.Await{Version: c.version}, len(t.Renames) > 0 && t.HeldBaton().Number != 0
+	for _, p := range c.programs {
+		if p.Store == nil || p.Deleted || !p.spec.IsCurrent() {
+			continue
+		}
+		switch isFed := c.isFed(p); {
+		case isRenaming:
+			entry.Holds = append(entry.Holds, rule.Hold{Name: p.Name, From: math.MinInt64, Fed: isFed})
+		case isFed:
+			entry.Holds = append(entry.Holds, holdOf(p, c, s.surveyUnstored(ctx, c)))
+		}
+	}
+	if logged := w.State.Holds(); len(logged.Holds)+len(entry.Holds) == 0 || reflect.DeepEqual(&logged, entry) {
+		return nil
+	}
+	return w.Commit(ctx, entry)
+}
+
+// holdOf returns that of a rule which others feed.
+func holdOf(p *program, c *catalog, unstored []rule.Hold) rule.Hold {
+	unstored = slices.DeleteFunc(slices.Clone(unstored), func(h rule.Hold) bool { return c.named(h.Name) == nil || !c.named(h.Name).feeds(p) })
+	from, devices := int64(math.MaxInt64), map[series.Device]int64{}
+	for _, h := range unstored {
+		from = min(from, h.From)
+		for _, m := range h.Devices {
+			device := movedTo(p.Store.Measurement, m.Device)
+			if earliest, has := devices[device]; !has || m.Span.From < earliest {
+				devices[device] = m.Span.From
+			}
+		}
+	}
+	hold := newHold(p.Name, from, devices)
+	hold.Fed = true
+	return hold
+}
+
+func newHold(name string, from int64, devices map[series.Device]int64) rule.Hold {
+	hold := rule.Hold{Name: name, From: from}
+	if len(devices) > mostHeldDevices {
+		hold.From = min(from, slices.Min(slices.Collect(maps.Values(devices))))
+	}
+	for _, device := range slices.Sorted(maps.Keys(devices)) {
+		if devices[device] < hold.From {
+			hold.Devices = append(hold.Devices, rule.Mark{Device: device, Span: rule.Span{From: devices[device], To: hold.From}})
+		}
+	}
+	return hold
+}
+
+// unstoredSurvey has what each group's rules have yet to feed to others.
+type unstoredSurvey struct {
+	catalog *catalog
+	began   time.Duration
+	holds   []rule.Hold
+}
+
+// surveyUnstored takes a group that does not answer to have stored nothing.
+func (s *Service) surveyUnstored(ctx context.Context, c *catalog) []rule.Hold {
+	survey := &unstoredSurvey{catalog: c, began: s.Runtime.Now()}
+	if last := s.unstored.Load(); last != nil && last.catalog == c && survey.began < last.began+surveyLife {
+		return last.holds
+	}
+	var (
+		asked   []feeder
+		unknown []rule.Hold
+	)
+	for _, p := range c.programs {
+		if c.isRead(p) {
+			asked, unknown = append(asked, feeder{p.Name, p.spec.ID, c.isFed(p)}), append(unknown, rule.Hold{Name: p.Name, From: math.MinInt64})
+		}
+	}
+	ctx, cancel := s.Runtime.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	before := s.Control.Topology().Homes()
+	replies := make([][]rule.Hold, before.Count)
+	_ = sched.Each(s.Runtime, len(replies), surveyWidth, func(i int) error {
+		req := &unstoredRequest{Group: cluster.GroupID(i), Version: c.version, Groups: before.Count, Rules: asked}
+		replies[i] = unknown
+		if reply, err := route.Call(ctx, s.Control.Router(), req.Group, unstoredMethod, req); err == nil {
+			replies[i] = reply.Holds
+		}
+		return nil
+	})
+	survey.holds = slices.Concat(replies...)
+	s.unstored.Store(survey)
+	return survey.holds
+}
+
+func (s *Service) serveUnstored(_ context.Context, req *unstoredRequest) (*unstoredReply, error) {
+	w, err := s.watcher(req.Group, false)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(w.State.Children(), func(split cluster.Split) bool { return int(split.Child) >= req.Groups }) {
+		return nil, cluster.Errorf(cluster.BadRequest, "group %d has split", req.Group)
+	}
+	reply := new(unstoredReply)
+	for _, f := range req.Rules {
+		var fedAt uint64
+		if f.IsFed {
+			fedAt = req.Version
+		}
+		from, devices := w.State.Unstored(f.Name, f.ID, fedAt)
+		reply.Holds = append(reply.Holds, newHold(f.Name, from, devices))
+	}
+	return reply, nil
+}
+
+// awaitReaders comes before statistics are written that another rule reads. Their groups must know of that one, or they would
+// refuse those that are older than their own retention.
+func (r *round) awaitReaders(ctx context.Context, results []result) error {
+	c, t, told := r.catalog.Load(), r.Control.Topology(), &r.task.readers
+	if !r.spec.IsCurrent() || len(t.Retention) == 0 || !c.isRead(r.program) {
+		return nil
+	}
+	if told.version != c.version || told.groups == nil {
+		*told = readers{c.version, map[cluster.GroupID]bool{}}
+	}
+	var groups []cluster.GroupID
+	homes := t.Homes()
+	for i, res := range results {
+		if len(res.points) > 0 && (i == 0 || res.series.Device != results[i-1].series.Device || len(results[i-1].points) == 0) {
+			groups = append(groups, homes.Of(res.series.Device))
+		}
+	}
+	slices.Sort(groups)
+	groups = slices.DeleteFunc(slices.Compact(groups), func(g cluster.GroupID) bool { return told.groups[g] })
+	err := sched.Each(r.Runtime, len(groups), surveyWidth, func(i int) error {
+		_, err := route.Call(ctx, r.Control.Router(), groups[i], watchMethod, &watchRequest{groups[i]})
+		return err
+	})
+	for i := 0; i < len(groups) && err == nil; i++ {
+		told.groups[groups[i]] = true
+	}
+	return err
+}
+
+// readers has the groups that have logged the rules of some version, with their holds.
+type readers struct {
+	version uint64
+	groups  map[cluster.GroupID]bool
+}
+
+func (s *Service) serveWatch(ctx context.Context, req *watchRequest) (*rpc.Empty, error) {
+	w, err := s.watcher(req.Group, false)
+	if err != nil {
+		return nil, err
+	}
+	return new(rpc.Empty), s.Watch(ctx, w)
+}

@@ -1,0 +1,149 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// putHours gives P0 a 1 in each of some hours of the model.
+func (r *rig) putHours(from, to int) {
+	r.put("a", 0, modelHour(from), time.Hour, slices.Repeat([]float64{1}, to-from)...)
+}
+
+// sumsAt returns those of putHours, in whole windows.
+func sumsAt(every int64, from, to int) map[int64]float64 {
+	sums := map[int64]float64{}
+	for t := modelHour(from); t < modelHour(to); t += every {
+		sums[t] = float64(every / anHour)
+	}
+	return sums
+}
+
+func (r *rig) keepFromHour(hour int) {
+	r.keepPlant(time.Duration(r.wall()-modelHour(hour)) + 59*time.Minute)
+}
+
+func (r *rig) settlesAt(selector string, want map[int64]float64) {
+	r.Await(2*time.Minute, func() error { return errors.Join(r.rulesAre(r.Any(), rule.OK)(), r.hasPoints(selector, want)()) })
+	r.Sleep(20 * time.Second)
+	r.Must(r.hasPoints(selector, want)())
+}
+
+// The cut-off lies within a short window, or between two.
+func TestAChainThatComesAfterExpiryStoresNoPartialWindow(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.putHours(0, 36)
+			r.keepFromHour(15 - int(seed%2))
+			r.applyRules(chainRules)
+			r.settlesAt("a_sum", sumsAt(shortWindow, 15, 36))
+			r.Must(r.hasPoints("a_sum_sum", sumsAt(longWindow, 24, 36))())
+		})
+	})
+}
+
+// The first rule has stopped, so its statistics come long after their own retention was set.
+func TestStatisticsWaitForTheNextRuleOfTheirChain(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.putHours(24, 36)
+		r.applyRules(chainRules)
+		r.settlesAt("a_sum_sum", sumsAt(longWindow, 24, 36))
+		r.stopRule("short")
+		r.putHours(0, 24)
+		r.enforce([]cluster.RetentionRule{{Selector: `{_measurement=~"plant|short"}`, KeepNanos: int64(time.Minute)}})
+		r.Sleep(20 * time.Second)
+		r.applyRules(chainRules)
+		r.settlesAt("a_sum_sum", sumsAt(longWindow, 0, 36))
+		r.Await(time.Minute, r.hasPoints(`{__name__=~"a|a_sum"}`, nil))
+	})
+}
+
+// stopRule gives one of chainRules to a token that then expires.
+func (r *rig) stopRule(name string) {
+	caller, err := (&access.Grant{Name: "owner", Admin: true, Expires: time.Unix(0, r.wall()).Add(10 * time.Second)}).Caller()
+	r.Must(err)
+	for line := range strings.Lines(chainRules) {
+		if strings.Contains(line, "name: "+name) {
+			r.surely(func(ctx context.Context, n *node.Node) error {
+				_, err := n.Rules.Apply(access.With(ctx, caller), &rule.Application{File: "rules:\n" + line})
+				return err
+			})
+		}
+	}
+	r.Sleep(15 * time.Second)
+}
+
+func TestAnEpisodeKeepsItsStartWhenThatHasExpired(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		began := r.wall() - 4*anHour
+		r.put("a", 0, began, 10*time.Minute, slices.Repeat([]float64{9}, 24)...)
+		r.applyRules(hotRule)
+		for i, keep := range []time.Duration{3 * time.Hour, time.Hour, 0} {
+			r.settlesAt("hot", map[int64]float64{began: 1})
+			r.Must(r.hasAlerts(map[string]int64{"hot P0": began})())
+			if r.keepPlant(keep); keep == 0 { // and so the spared value goes
+				r.deleteAll(chart.Deletion{Selectors: []string{"a"}, Start: began, End: began + 3*anHour + 1})
+			}
+			r.put("a", 0, began+3*anHour+int64(35*time.Minute)+int64(i), 0, 8)
+			r.applyRules(strings.Replace(hotRule, "20s", fmt.Sprint(21+i, "s"), 1))
+		}
+		end := r.wall()
+		r.put("a", 0, end, 0, 0)
+		r.settlesAt("hot", map[int64]float64{began: 1, end: 0})
+	})
+}
+
+func TestEpisodesStayFinalWhenTheirAlertReadsAnotherField(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.put("a", 0, modelHour(0), time.Hour, 9, 0, 0, 9, 0)
+		r.put("b", 0, modelHour(6), time.Hour, 9, 0)
+		r.applyRules(hotRule)
+		r.settlesAt("hot", map[int64]float64{modelHour(0): 1, modelHour(1): 0, modelHour(3): 1, modelHour(4): 0})
+		r.keepFromHour(2)
+		r.applyRules(strings.Replace(hotRule, "a > 5", "b > 5", 1))
+		r.settlesAt("hot", map[int64]float64{modelHour(0): 1, modelHour(1): 0, modelHour(6): 1, modelHour(7): 0})
+	})
+}
+
+// The longer windows leave none of the shorter ones in the one that has yet to end.
+func TestOtherWindowsTakeThePlaceOfTheOldOnes(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.Sleep(5 * time.Minute)
+		at, minute := sim.Epoch.UnixNano()-anHour, int64(time.Minute)
+		r.put("a", 0, at+58*minute, time.Minute, 1, 1, 1, 1)
+		r.applyRules(hourlyRule)
+		r.settlesAt("a_sum", map[int64]float64{at: 2})
+		r.applyRules(strings.Replace(hourlyRule, "1h", "1m", 1))
+		r.settlesAt("a_sum", map[int64]float64{at + 58*minute: 1, at + 59*minute: 1, at + 60*minute: 1, at + 61*minute: 1})
+		r.applyRules(hourlyRule)
+		r.settlesAt("a_sum", map[int64]float64{at: 2})
+	})
+}
+
+func TestARestoredStatisticGoesIfItsPointsStayOut(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.putHours(0, 3)
+		r.putHours(4, 6)
+		r.applyRules(chainRules)
+		r.settlesAt("a_sum", map[int64]float64{modelHour(0): 3, modelHour(3): 2})
+		r.expect(true, backups.Request{Action: backups.Create})
+		r.deleteAll(chart.Deletion{Selectors: []string{`{turbine="P0"}`}})
+		r.settlesAt("a_sum", nil)
+		r.expect(true, backups.Request{Action: backups.Restore, Selectors: []string{`{turbine="P0"}`}, End: chart.BoundOf(fmt.Sprint(modelHour(4)))})
+		r.settlesAt("a_sum", map[int64]float64{modelHour(0): 3})
+	})
+}

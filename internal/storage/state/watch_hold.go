@@ -1,0 +1,213 @@
+package state
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// Points wait for their statistics: a series' cut-off passes no window that is due or marked, nor one that others will add to.
+
+// hold is a rule.Hold, if there is one.
+type hold struct {
+	*rule.Hold
+	version uint64
+	devices rule.Marks
+}
+
+func newHold(stored *rule.Hold, version uint64) hold {
+	if stored == nil {
+		return hold{}
+	}
+	return hold{stored, version, rule.MarksOf(stored.Devices)}
+}
+
+// from returns the time from which a device's points are held.
+func (h hold) from(device string) int64 {
+	if h.Hold == nil {
+		return math.MaxInt64
+	}
+	if spans := h.devices[device]; len(spans) > 0 {
+		return min(h.From, spans[0].From)
+	}
+	return h.From
+}
+
+func (h hold) isFed() bool { return h.Hold != nil && h.Fed }
+
+func (e *Await) apply(s *State, _ []byte) *Result {
+	if e.Version < s.watches.version {
+		return &Result{Stale: true}
+	}
+	s.noteLag()
+	for _, w := range s.watches.all {
+		w.hold = hold{}
+		if at := slices.IndexFunc(e.Holds, func(h rule.Hold) bool { return h.Name == w.spec.Name }); at >= 0 {
+			w.hold = newHold(&e.Holds[at], e.Version)
+		}
+	}
+	return &Result{}
+}
+
+// Holds returns those that are logged.
+func (s *State) Holds() (logged Await) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, w := range s.watches.all {
+		if w.hold.Hold != nil {
+			logged.Version, logged.Holds = w.hold.version, append(logged.Holds, *w.hold.Hold)
+		}
+	}
+	return logged
+}
+
+func (s *State) hasStatistics(r *record) bool {
+	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.spec.Every > 0 && w.reads(r) })
+}
+
+// opensWide reports whether a new series begins with no cut-off, since others know better which of its points may expire.
+func (s *State) opensWide(r *record) bool {
+	return s.followsGiver(r) || slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.hold.isFed() && w.reads(r) })
+}
+
+// heldBack returns the latest cut-off up to one that leaves a series all its windows whose statistics are still to come.
+func (s *State) heldBack(r *record, cutoff int64) int64 {
+	if s.followsGiver(r) {
+		return r.keepFrom
+	}
+	for _, w := range s.watches.all {
+		if w.spec.Every > 0 && cutoff > r.keepFrom {
+			cutoff = w.keeps(r, min(w.due, w.earliestMark(r.device.key), w.hold.from(r.device.key)), cutoff)
+		}
+	}
+	return cutoff
+}
+
+// keeps lowers a cut-off to the start of some time's window, if the rule reads the series.
+func (w *watch) keeps(r *record, from, cutoff int64) int64 {
+	if start := w.startOf(from); start < cutoff && w.reads(r) {
+		return start
+	}
+	return cutoff
+}
+
+func (w *watch) startOf(t int64) int64 {
+	windows := chart.Windows{Every: max(1, w.spec.Every)}
+	start, _ := windows.Of(t)
+	return start
+}
+
+// WaitsForStatistics reports whether a series may have points before some time whose statistics are due or marked.
+func (s *State) WaitsForStatistics(name series.Series, before int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r := s.index.find(name)
+	if r == nil {
+		return false
+	}
+	points := s.extent(r).Meet(rule.Span{From: math.MinInt64, To: before})
+	return !points.Empty() && slices.ContainsFunc(s.watches.all, func(w *watch) bool {
+		return w.spec.Every > 0 && w.keeps(r, min(w.due, w.earliestMark(name.Device)), points.To) < points.To
+	})
+}
+
+// unstored returns from when a rule has yet to store statistics: on all devices, and on those that are further behind.
+func (w *watch) unstored() (from int64, devices map[series.Device]int64) {
+	from, devices = w.due, map[series.Device]int64{}
+	note := func(device series.Device, spans []rule.Span) {
+		if earliest, has := devices[device]; len(spans) > 0 && (!has || spans[0].From < earliest) {
+			devices[device] = spans[0].From
+		}
+	}
+	for _, marks := range w.allMarks() {
+		for device, spans := range marks {
+			note(device, spans)
+		}
+	}
+	for _, g := range w.given {
+		note(g.Device, g.Spans)
+	}
+	if w.hold.isFed() {
+		from = min(from, w.hold.From)
+		for device, spans := range w.hold.devices {
+			note(device, spans)
+		}
+	}
+	for device, earliest := range devices {
+		devices[device] = w.startOf(earliest)
+	}
+	from = w.startOf(from)
+	maps.DeleteFunc(devices, func(_ series.Device, earliest int64) bool { return earliest >= from })
+	return from, devices
+}
+
+// Unstored returns from when a rule has yet to store statistics: on all of the group's devices, and on those that are further behind.
+// A rule that another feeds waits for that one too, so it needs a hold that follows from some version of the rules.
+func (s *State) Unstored(name string, id, fedAt uint64) (from int64, devices map[series.Device]int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	w := s.watches.named(name)
+	if w == nil || w.spec.ID != id || w.hold.version < fedAt || s.openTransit() != nil {
+		return math.MinInt64, nil
+	}
+	return w.unstored()
+}
+
+// lag says that before an index, some statistics were still to be stored from a time on. Backups ask about earlier indexes.
+type lag struct {
+	until uint64
+	from  int64
+}
+
+func (ws *watches) unstoredFrom() int64 {
+	earliest := int64(math.MaxInt64)
+	for _, w := range ws.all {
+		if w.spec.Every == 0 {
+			continue
+		}
+		from, devices := w.unstored()
+		earliest = min(earliest, from)
+		for _, from := range devices {
+			earliest = min(earliest, from)
+		}
+	}
+	return earliest
+}
+
+// noteLag comes before an entry that may end some of that work. The lags ascend in both their fields.
+func (s *State) noteLag() {
+	ws := &s.watches
+	if from := ws.unstoredFrom(); from < math.MaxInt64 {
+		ws.lags = append(slices.DeleteFunc(ws.lags, func(l lag) bool { return l.from >= from }), lag{s.Applied, from})
+	}
+}
+
+func (s *State) forgetLags() {
+	var from uint64
+	s.watches.lags = slices.DeleteFunc(s.watches.lags, func(l lag) bool {
+		needed := s.readable(from, l.until)
+		from = l.until
+		return !needed
+	})
+}
+
+// HoldsExpiry reports whether cut-offs that count back from a clock may pass a window whose statistics were not stored at a
+// readable index.
+func (s *State) HoldsExpiry(index uint64, clock int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	from := s.watches.unstoredFrom()
+	if at := slices.IndexFunc(s.watches.lags, func(l lag) bool { return l.until > index }); at >= 0 {
+		from = min(from, s.watches.lags[at].from)
+	}
+	isPassed := func(r Rule) bool { return from < retention.CountBack(clock, r.KeepNanos) }
+	rules := s.rules.plain()
+	return slices.ContainsFunc(rules, isPassed) && slices.ContainsFunc(s.index.series, func(r *record) bool {
+		return int(r.rule) < len(rules) && isPassed(rules[r.rule]) && s.hasStatistics(r)
+	})
+}
