@@ -228,8 +228,7 @@ func (t *lossTeller) tellUnrecorded(ctx context.Context) error {
 	return t.tellSources(ctx, all)
 }
 
-// beforeSome tells what the selected series have lost, and what the sources of the selected results have. Their points that
-// retention would refuse here count too.
+// beforeSome tells what the selected series have lost, and what the sources of the selected results have.
 func (t *lossTeller) beforeSome(ctx context.Context, req *stepRequest) error {
 	selectors, err := parseSelectors(req.Selectors)
 	if err != nil {
@@ -240,33 +239,19 @@ func (t *lossTeller) beforeSome(ctx context.Context, req *stepRequest) error {
 	if err == nil {
 		err = t.tellSources(ctx, of)
 	}
-	var clock int64
-	if err == nil && len(t.Control.Topology().Retention) > 0 {
-		err = t.persistBriefly(ctx, func(ctx context.Context) (err error) {
-			clock, err = t.Leaders.ExpiryTime(ctx)
-			return err
-		})
-	}
 	if err != nil {
 		return err
 	}
-	policy := retention.NewPolicy(retention.Spell(t.Control.Topology()), nil)
+	old, err := t.newTooOld(ctx, req, func(name series.Series) bool { return p.wants(name) || len(of.keysOf(name)) > 0 })
+	if err != nil {
+		return err
+	}
 	return t.eachImage(ctx, func(_ cluster.GroupID, image *archive.Image) error {
 		if image == nil {
 			return nil
 		}
-		book, cutoffs := newLossBook(), map[series.Series]int64{}
-		for _, s := range image.Series {
-			if clock != 0 && (p.wants(s.Name) || len(of.keysOf(s.Name)) > 0) {
-				cutoffs[s.Name] = retention.CountBack(clock, policy.Keep(s.Name))
-			}
-		}
-		image.EachRun(func(_ *archive.File, name series.Series, span retention.Span) {
-			if cutoff, counts := cutoffs[name]; counts && span.First < cutoff {
-				book.addSpan(name, retention.Span{First: max(span.First, req.First), Last: min(span.Last, req.Last, cutoff-1)})
-			}
-		})
-		if err := t.leaveWaiting(ctx, book, clock); err != nil {
+		book, err := old.find(ctx, image)
+		if err != nil {
 			return err
 		}
 		for _, lost := range image.Lost {
@@ -275,16 +260,5 @@ func (t *lossTeller) beforeSome(ctx context.Context, req *stepRequest) error {
 			}
 		}
 		return t.bestowLost(ctx, state.Bestow{By: t.by, Lost: book.listNamed()})
-	})
-}
-
-// leaveWaiting takes out of a book the series whose expiry is held back, as those still take their old points.
-func (t *lossTeller) leaveWaiting(ctx context.Context, book *lossBook, clock int64) error {
-	return t.persistBriefly(ctx, func(ctx context.Context) error {
-		waiting, err := t.Leaders.FindWaiting(ctx, book.listNamed(), clock)
-		for _, name := range waiting {
-			delete(book.named, name)
-		}
-		return err
 	})
 }

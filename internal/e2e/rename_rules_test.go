@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/tools/rename"
+)
+
+func (s *site) dailySums(turbine string) func() string {
+	return func() string {
+		return s.answerTo("/api/v1/aggregate", `{"series": ["x_sum{turbine=\"`+turbine+`\"}"], "every": "1d", "functions": ["last"]}`)
+	}
+}
+
+const dailyRule = `rules: [{name: days, store: {series: '{_measurement="m"}', every: 1d, functions: sum, into: days}}]`
+
+// The restored cluster compares all results with their sources.
+func TestStatisticsThatAreRenamedAloneStayFinal(t *testing.T) {
+	t.Parallel()
+	s, restored, to := newSite(t, 1), newSite(t, 1), "file://"+t.TempDir()
+	s.write(fmt.Sprintf("m,turbine=T1 x=7 %d\nm,turbine=T3 x=5 %d", time.Now().Add(-100*time.Hour).UnixNano(), time.Now().Add(-50*time.Hour).UnixNano()))
+	s.shardline("rule", "apply", s.save("rules.yaml", dailyRule))
+	s.awaitText(s.dailySums("T1"), `"last":[7]`)
+	s.shardline("admin", "retention", "--match", "x", "--keep", "75h", "--yes")
+	s.shardline("admin", "rename", `x_sum{turbine="T1"}`, "--label", "turbine=T2", "--yes")
+	s.shardline("backup", "--to", to)
+	restored.shardline("restore", "--from", to)
+	restored.awaitText(func() string { return restored.shardline("rule", "list") }, " ok")
+	restored.shardline("admin", "delete", `x{turbine="T3"}`, "--yes")
+	restored.awaitText(restored.dailySums("T3"), `"series":[]`)
+	restored.wantText(restored.dailySums("T2")(), `"last":[7]`)
+}
+
+// The point's window has not ended, and it is older than its retention.
+func TestARenameLeavesOutNoPointThatWaitsForItsStatistics(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	s.shardline("rule", "apply", s.save("rules.yaml", strings.Replace(dailyRule, "1d", "366d", 1)))
+	s.write(fmt.Sprintf("m,turbine=T1 x=1 %d\nm,turbine=T1 x=2 %d", now.Add(-10*time.Second).UnixNano(), now.Add(time.Hour).UnixNano()))
+	s.shardline("admin", "retention", "--match", "x", "--keep", "5s", "--yes")
+	change := &rename.Change{
+		Selectors: []string{"x"}, Labels: map[string]string{"turbine": "T2"}, Markers: true, Losses: true, Fresh: true,
+		Retention: (&admin.Client{URL: s.URLs()[0]}).LookUpRetention,
+	}
+	job := &rename.Job{Cluster: s.client, Change: change, Patience: time.Second}
+	s.wantText(fmt.Sprint(job.Run(t.Context(), must(change.Plan(t.Context(), s.client)).Moves)), "wait for their statistics")
+
+	s.shardline("admin", "retention", "--match", "x", "--keep", "1d")
+	s.shardline("admin", "rename", "x", "--label", "turbine=T2", "--yes")
+	s.wantText(s.answerTo("/api/v1/aggregate", `{"series": ["x{turbine=\"T2\"}"], "functions": ["sum"]}`), `"sum":[3]`)
+}
