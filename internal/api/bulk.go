@@ -45,6 +45,7 @@ type loader struct {
 	lease    *lease
 	database series.Database
 	scope    series.Scope
+	allowed  func() error
 
 	homes    cluster.Homes
 	waiting  []*load // by group; nil if it has no points
@@ -94,7 +95,7 @@ func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *p
 	defer cancel()
 	homes := s.homes()
 	l := &loader{
-		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database, scope: w.caller.Writable,
+		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database, scope: w.caller.Writable, allowed: s.Guard.whileValid(r, writer),
 		homes: homes, waiting: make([]*load, homes.Count), flying: make([]bool, homes.Count), landed: make(chan *load),
 	}
 	err = l.read()
@@ -128,7 +129,7 @@ func (l *loader) attend() error {
 	if l.ctx.Err() != nil {
 		return errSenderLeft
 	}
-	return nil
+	return l.allowed()
 }
 
 // Read serves the Arrow reader, which may go through many batches for one row.

@@ -180,7 +180,7 @@ func TestRefusingPointsEndsWithTheRequest(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	in := &input{Reader: strings.NewReader(streamOf(10, math.NaN())), lease: lease{held: 1 << 20}}
-	l := &loader{server: &server{}, ctx: ctx, in: in, lease: &in.lease, waiting: make([]*load, 1)}
+	l := &loader{server: &server{}, allowed: func() error { return nil }, ctx: ctx, in: in, lease: &in.lease, waiting: make([]*load, 1)}
 	if err := l.read(); err == nil || l.points > 0 {
 		t.Errorf("it went through %d points, and ended with %v", l.points, err)
 	}

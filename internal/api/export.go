@@ -147,6 +147,7 @@ func (s *server) streamExport(w *response, r *http.Request, querier Querier, sco
 	if mayHaveText {
 		scope.Text = &rows
 	}
+	allowed := s.Guard.whileValid(r, reader)
 	err = querier.Export(r.Context(), scope, func(snapshot string) error {
 		if w.Header().Set("X-Shardline-Snapshot", snapshot); table != nil {
 			w.Header().Set("Content-Type", table.contentType())
@@ -159,6 +160,9 @@ func (s *server) streamExport(w *response, r *http.Request, querier Querier, sco
 		rows.rowWriter = arrowio.NewExportWriter(arrowio.NewAnswerWriter(out, header))
 		return nil
 	}, func(one series.Series, t []int64, v []float64) error {
+		if err := allowed(); err != nil {
+			return err
+		}
 		name, as := series.CutMark(one.Name)
 		return rows.WriteTyped(series.Series{Name: name, Device: one.Device}, as, t, v)
 	})

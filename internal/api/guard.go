@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/model/access"
@@ -122,6 +123,23 @@ func (g *Guard) admit(r *http.Request, needs role) (*access.Caller, error) {
 	return g.decide(r, needs, func(k *accounts.Keyring, token string) (*access.Caller, error) {
 		return k.Admit(context.WithoutCancel(r.Context()), token) // a sender may leave without waiting
 	})
+}
+
+// whileValid returns a check for the steps of a request that has no limit of length. It fails once a named token is known to have ended.
+func (g *Guard) whileValid(r *http.Request, needs role) func() error {
+	const every = 100 * time.Millisecond
+	named, checked := accounts.IsNamed(tokensOf(r)[0]), time.Now()
+	return func() error {
+		if !named || time.Since(checked) < every {
+			return nil
+		}
+		_, err := g.admit(r, needs)
+		if err != nil && asFailure(err).status == http.StatusUnauthorized {
+			return err
+		}
+		checked = time.Now()
+		return nil
+	}
 }
 
 type finder func(k *accounts.Keyring, token string) (*access.Caller, error)

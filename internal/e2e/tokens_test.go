@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -18,6 +20,8 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
@@ -222,6 +226,50 @@ func TestARevokedTokenWorksOnNoNode(t *testing.T) {
 	s.wantAnswer(0, rootToken, read, "200", `"series":[]`)
 	s.asRoot("token", "revoke", "ann")
 	s.fails("no token is named", "token", "revoke", "bob", "--token", rootToken)
+}
+
+func TestARevokedTokensOpenStreamsEnd(t *testing.T) {
+	t.Parallel()
+	s := newGuardedSite(t, 1)
+	const points = 800_000 // more than the sockets hold
+	stored := client.Points{Series: client.Series{Name: "x"}}
+	for i := range points {
+		stored.T, stored.V = append(stored.T, int64(i)), append(stored.V, math.Sqrt(float64(i)))
+	}
+	root := must(client.New(client.Config{URLs: s.URLs(), Token: rootToken}))
+	defer root.Close()
+	must(root.WriteBulk(t.Context(), []client.Points{stored}))
+	token := s.asRoot("token", "create", "leaver", "--read", "{}", "--write", "{}")
+	post := func(path string, body io.Reader) (*http.Response, error) {
+		req := must(http.NewRequestWithContext(t.Context(), http.MethodPost, s.URLs()[0]+path, body))
+		req.Header.Set("Authorization", "Bearer "+token)
+		req.Header.Set("Accept-Encoding", "identity")
+		return http.DefaultClient.Do(req)
+	}
+	export := must(post("/api/v1/export", strings.NewReader(`{"series": ["x"]}`)))
+	defer export.Body.Close()
+
+	body, sender := io.Pipe()
+	status := make(chan int, 1)
+	go func() {
+		defer close(status)
+		if resp, err := post("/api/v1/bulk", body); err == nil {
+			status <- resp.StatusCode
+			resp.Body.Close()
+		}
+	}()
+	rows := arrowio.NewWriter(sender, arrowio.Header{})
+	s.check(errors.Join(rows.WritePoints(series.Series{Name: "y"}, []int64{1}, []float64{1}), rows.Flush()))
+
+	s.asRoot("token", "revoke", "leaver")
+	time.Sleep(time.Second)                                                                                             // a stream's token is checked now and then
+	_ = errors.Join(rows.WritePoints(series.Series{Name: "y"}, []int64{2}, []float64{2}), rows.Close(), sender.Close()) // the node may have hung up
+	if got := <-status; got == http.StatusNoContent {
+		t.Error("a bulk write that went on after the revocation was stored")
+	}
+	if read, err := io.Copy(io.Discard, export.Body); err == nil {
+		t.Errorf("an export went on to its end, after %d bytes", read)
+	}
 }
 
 func TestTokensNeedAScopeAndAGuardedCluster(t *testing.T) {

@@ -29,6 +29,7 @@ func TestUnsafeSettingsAreRefused(t *testing.T) {
 		"clients on loopback": {Config{Listen: ":1", HTTP: "localhost:2", Secret: long, Tokens: api.Tokens{Write: both.Write}}, ""},
 		"short token":         {Config{Listen: ":1", HTTP: ":2", Secret: long, Tokens: api.Tokens{Write: []string{long, "abc"}, Admin: both.Admin}, PlainHTTP: true}, "at least 16"},
 		"readers could write": {Config{Listen: ":1", HTTP: ":2", Secret: long, Tokens: api.Tokens{Read: both.Write, Write: both.Write, Admin: both.Admin}, PlainHTTP: true}, "must differ"},
+		"spaced admin token":  {Config{Listen: ":1", HTTP: ":2", Secret: long, Tokens: api.Tokens{Write: both.Write, Admin: []string{" " + both.Write[0]}}, PlainHTTP: true}, "blank"},
 		"secured":             {Config{Listen: ":1", HTTP: ":2", Secret: long, Tokens: both, CertFile: "cert.pem", KeyFile: "key.pem"}, ""},
 	} {
 		if _, err := c.cfg.complete(); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {

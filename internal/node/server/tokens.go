@@ -90,6 +90,9 @@ func checkTokens(t api.Tokens) error {
 		if len(token) < minTokenLength {
 			return fmt.Errorf("a token has %d characters, want at least %d"+secureHelp, len(token), minTokenLength)
 		}
+		if token != strings.TrimSpace(token) { // so that it would differ from another only by what a header loses
+			return errors.New("a token begins or ends with a blank")
+		}
 	}
 	if len(t.Write) == 0 && len(t.Read)+len(t.Admin) > 0 {
 		return errors.New("--read-token and --admin-token need --write-token")
