@@ -40,11 +40,11 @@ func (u unexpiring) names() []series.Series { return slices.SortedFunc(maps.Keys
 
 func (u unexpiring) times(of series.Series) []int64 { return slices.Sorted(maps.Keys(u[of])) }
 
-// heldAt returns the value of the last point that a series has up to a time, unless its field's other kind has ended that.
-// No test gives both kinds a point at one time.
+// heldAt returns the value of the last point that a series has up to a time, unless its field's other kind or a stale marker has ended that.
+// No test gives two of those a point at one time.
 func (u unexpiring) heldAt(of series.Series, t int64) (value string, holds bool) {
 	latest := int64(math.MinInt64)
-	for _, kind := range []series.Series{of.Numbers(), of.Text()} {
+	for _, kind := range []series.Series{of.Numbers(), of.Text(), of.Stale()} {
 		for at, v := range u[kind] {
 			if latest < at && at <= t {
 				latest, value, holds = at, v, kind == of
@@ -57,20 +57,27 @@ func (u unexpiring) heldAt(of series.Series, t int64) (value string, holds bool)
 // states returns a line for each state in [start, end).
 func (u unexpiring) states(start, end int64) (lines []string) {
 	for _, name := range u.names() {
-		edges := slices.Concat([]int64{start, end}, u.times(name.Numbers()), u.times(name.Text()))
-		slices.Sort(edges)
-		edges = slices.DeleteFunc(slices.Compact(edges), func(t int64) bool { return t < start || t > end })
-		for i := 0; i < len(edges)-1; {
-			from := edges[i]
-			value, holds := u.heldAt(name, from)
-			for i++; i < len(edges)-1; i++ {
-				if next, still := u.heldAt(name, edges[i]); next != value || still != holds {
-					break
-				}
+		if !series.IsStale(name.Name) {
+			lines = append(lines, u.statesOf(name, start, end)...)
+		}
+	}
+	return lines
+}
+
+func (u unexpiring) statesOf(name series.Series, start, end int64) (lines []string) {
+	edges := slices.Concat([]int64{start, end}, u.times(name.Numbers()), u.times(name.Text()), u.times(name.Stale()))
+	slices.Sort(edges)
+	edges = slices.DeleteFunc(slices.Compact(edges), func(t int64) bool { return t < start || t > end })
+	for i := 0; i < len(edges)-1; {
+		from := edges[i]
+		value, holds := u.heldAt(name, from)
+		for i++; i < len(edges)-1; i++ {
+			if next, still := u.heldAt(name, edges[i]); next != value || still != holds {
+				break
 			}
-			if holds {
-				lines = append(lines, stateLine(name, from, edges[i], value))
-			}
+		}
+		if holds {
+			lines = append(lines, stateLine(name, from, edges[i], value))
 		}
 	}
 	return lines

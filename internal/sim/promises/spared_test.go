@@ -87,12 +87,12 @@ func (s *sparing) setRule(field string, slot int) {
 	}
 	s.enforce(rules)
 	if s.clocksJump { // one that is behind, beside a silent node, holds the cut-offs back until they next move
-		s.Await(recoveryLimit, func() error { return s.showsNoExpired(field) })
+		s.Await(recoveryLimit, func() error { return s.showsNoneBefore(field, s.expired[field]) })
 	}
 }
 
-func (s *sparing) showsNoExpired(field string) error {
-	count := &chart.Deletion{Selectors: []string{field}, Start: math.MinInt64, End: spareSlot(s.expired[field]), DryRun: true}
+func (s *sparing) showsNoneBefore(field string, slot int) error {
+	count := &chart.Deletion{Selectors: []string{field}, Start: math.MinInt64, End: spareSlot(slot), DryRun: true}
 	return s.on(s.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
 		left, err := n.Leaders.Delete(ctx, count, nil)
 		if err == nil && left.Points > 0 {

@@ -82,9 +82,20 @@ func (r *replica) findDead(ctx context.Context) error {
 		}
 	}
 	if r.sparer.judged = dead.checked; len(dead.keys) > 0 {
+		r.logLostBy(ctx, dead.keys)
 		r.sparer.dead.Store(dead)
 	}
 	return nil
+}
+
+// logLostBy tells which points some dead devices have lost. If that fails, the entry that takes their values goes by the bounds of runs.
+func (r *replica) logLostBy(ctx context.Context, devices []series.Device) {
+	if !r.keepsLosses() {
+		return
+	}
+	if ids, err := r.state.UnsparedOn(slices.Sorted(slices.Values(devices))); err == nil {
+		_ = r.logSpared(ctx, ids, func(*View, int64) bool { return true })
+	}
 }
 
 // isWorthPurging reports whether a quarter of the time of one of a series' runs has expired, and is yet to be passed.

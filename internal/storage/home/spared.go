@@ -143,6 +143,9 @@ func (s *Service) readExpired(ctx context.Context, group cluster.GroupID, index 
 			value.Text, err = s.spellExpired(ctx, group, index, search.of.ID, value)
 			value.V = spell.Code(value.Text)
 		}
+		if err == nil && value.Has && search.of.Expired.Value.Within(sel.Last+1, math.MaxInt64) {
+			err = s.dropIfStored(ctx, group, index, search.of)
+		}
 		if err != nil {
 			failure = cmp.Or(failure, err)
 			continue
@@ -150,6 +153,20 @@ func (s *Service) readExpired(ctx context.Context, group cluster.GroupID, index 
 		search.of.Expired.Settle(value)
 	}
 	return failure
+}
+
+// dropIfStored takes from a view a logged value in the kept time, if its point has been stored again since the cut-off went back.
+func (s *Service) dropIfStored(ctx context.Context, group cluster.GroupID, index uint64, of *View) error {
+	t := of.Expired.Value.T
+	reading, err := s.Read(ctx, group, index, &Selection{IDs: []uint32{of.ID}, First: t, Last: t, Expired: true})
+	if err != nil {
+		return err
+	}
+	search := newLastSearch(of, &reading.Views[0], t)
+	if s.searchLasts(ctx, []*lastSearch{search}); search.found.Has {
+		of.Expired.Value = retention.Value{}
+	}
+	return search.err
 }
 
 func (s *Service) spellExpired(ctx context.Context, group cluster.GroupID, index uint64, id uint32, of retention.Value) (text string, _ error) {

@@ -30,7 +30,7 @@ func (r *replica) sparedSince(ctx context.Context, leaving []state.Leaving, sinc
 	})
 	var all []retention.Spared
 	for _, v := range reading.Views {
-		if v.Expired != nil && v.Expired.Value.Has {
+		if v.Expired != nil && v.Expired.Value.Has && (!isUnread(v) || v.Expired.Value.T <= v.Expired.Last) {
 			all = append(all, retention.Spared{Series: v.Series, Value: v.Expired.Value})
 		}
 	}

@@ -46,6 +46,7 @@ type losses struct {
 	byID      map[uint32][]loss // the present one of each series, after any earlier ones that a readable index needs
 	forgotten map[series.Series]forgottenLoss
 	unnamed   unnamedLoss
+	behind    map[uint32]retention.Value // see waitsBehind
 	bytes     int64
 	changed   uint64    // no later entry has bestowed any; a restored replica may know less than the others
 	doubted   []*record // by the entry at hand: see endOlderValues
@@ -105,6 +106,7 @@ func (s *State) setLost(r *record, lost retention.Lost) bool {
 
 func bounded(lost retention.Lost, cutoff int64) retention.Lost {
 	lost.Spans, lost.Undeleted = lost.Spans.Bounded(cutoff), lost.Undeleted.Bounded(cutoff)
+	lost.Undeleted = lost.Undeleted.Less(lost.Undeleted.Less(lost.Spans)) // as they may have closed different gaps
 	return lost
 }
 
@@ -132,9 +134,16 @@ func (s *State) storedBounds(r *record, first, last int64) (lost retention.Lost)
 	if own := r.device.shelved; own.meets(first, last) {
 		var shelved retention.Spans
 		for f := range s.manifest.shelvedIn(max(first, own.first), min(last, own.last)) {
-			if f.live() && f.mayHave(r, first, last) {
-				shelved = append(shelved, retention.Span{First: max(first, own.first, f.first), Last: min(last, own.last, f.last)})
+			if !f.live() || !f.mayHave(r, first, last) {
+				continue
 			}
+			left := retention.Spans{{First: max(first, own.first, f.first), Last: min(last, own.last, f.last)}}
+			for _, t := range r.tombstones {
+				if f.asOf() < t.Index {
+					left = left.Without(t.First, t.Last)
+				}
+			}
+			shelved = append(shelved, left...)
 		}
 		lost.Spans = lost.Spans.Union(shelved)
 	}
@@ -174,11 +183,23 @@ func (s *State) recordErased(r *record, first, last int64, recorded uint64) {
 	s.setLost(r, united(s.lostNow(r), retention.Lost{Spans: s.storedBounds(r, from, min(last, r.keepFrom-1)).Spans}))
 }
 
-// recordUnread comes before a series gives up its expired points, although the leader has not read them.
-func (s *State) recordUnread(r *record) {
+// recordUnread comes before a series gives up its expired points, although the leader has not read them. From some time on
+// there can be few, and only those count that are certain.
+func (s *State) recordUnread(r *record, fewFrom int64) {
 	if from := s.purgeFrom(r); from < r.keepFrom && s.keepsLosses() && !s.following() {
-		s.setLost(r, united(s.lostNow(r), s.storedBounds(r, from, r.keepFrom-1)))
+		stored := s.storedBounds(r, from, r.keepFrom-1)
+		stored.Spans = stored.Spans.Without(fewFrom, math.MaxInt64)
+		s.setLost(r, united(s.lostNow(r), stored))
 	}
+}
+
+// knowsExpired reports whether it takes no file to tell where a series' expired points begin and end.
+func (s *State) knowsExpired(r *record) bool {
+	first, last := s.purgeFrom(r), r.keepFrom-1
+	return first >= r.keepFrom || s.suspect(r, first, last, (*file).live) == nil && !r.hasRun(first, last, func(run run) bool {
+		return run.file.live() && r.shows(run, first, last, math.MaxUint64) &&
+			(run.First < first || run.Last > last || len(r.appendHoles(nil, run, math.MaxUint64)) > 0)
+	})
 }
 
 // givenLoss returns the record that a series has, and the one that it gets from an entry.
@@ -218,7 +239,10 @@ func (s *State) bestowLosses(e *Bestow) {
 		switch r, own, next := s.givenLoss(given, e.Mirror); {
 		case next.SameTimes(own):
 		case r == nil:
-			s.losses.keepByName(next)
+			s.losses.keepByName(next, s.Applied)
+			for _, other := range s.kindsOf(given.Series.Numbers()) {
+				s.doubtValues(other)
+			}
 		default:
 			s.setLost(r, next)
 			for _, span := range next.Spans.Less(own.Spans).Union(own.Spans.Less(next.Spans)) {

@@ -20,6 +20,7 @@ type storedLosses struct {
 	Forgotten []forgottenLoss // by name
 	Unnamed   retention.Spans
 	Policies  [][]retention.Rule
+	Behind    []Sparing // with only Series and Value
 }
 
 // storedLoss is a series' record from the entry at Index on.
@@ -41,5 +42,6 @@ const (
 type forgottenLoss struct {
 	Series           series.Series
 	Spans, Undeleted retention.Spans
-	Until            uint64 // the entry that gave its device away, if any has
+	From             uint64 // the entry that brought it
+	Until            uint64 // the one that gave its device away, if any has
 }

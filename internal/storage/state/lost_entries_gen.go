@@ -45,8 +45,8 @@ func (z KeepLosses) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *forgottenLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Series")
@@ -62,6 +62,7 @@ func (z *forgottenLoss) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Undeleted")
 		return
 	}
+	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.Until)
 	return
 }
@@ -99,6 +100,14 @@ func (z *forgottenLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Until")
@@ -121,7 +130,7 @@ func (z *forgottenLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *forgottenLoss) Msgsize() (s int) {
-	s = 1 + z.Series.Msgsize() + z.Spans.Msgsize() + z.Undeleted.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Series.Msgsize() + z.Spans.Msgsize() + z.Undeleted.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -216,8 +225,8 @@ func (z *storedLoss) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedLosses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Indexed)))
 	for za0001 := range z.Indexed {
 		o, err = z.Indexed[za0001].MarshalMsg(o)
@@ -248,6 +257,14 @@ func (z *storedLosses) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Policies", za0003, za0004)
 				return
 			}
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Behind)))
+	for za0005 := range z.Behind {
+		o, err = z.Behind[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind", za0005)
+			return
 		}
 	}
 	return
@@ -346,6 +363,27 @@ func (z *storedLosses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if cap(z.Behind) >= int(zb0006) {
+			z.Behind = (z.Behind)[:zb0006]
+		} else {
+			z.Behind = make([]Sparing, zb0006)
+		}
+		for za0005 := range z.Behind {
+			bts, err = z.Behind[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Behind", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -374,6 +412,10 @@ func (z *storedLosses) Msgsize() (s int) {
 		for za0004 := range z.Policies[za0003] {
 			s += z.Policies[za0003][za0004].Msgsize()
 		}
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Behind {
+		s += z.Behind[za0005].Msgsize()
 	}
 	return
 }

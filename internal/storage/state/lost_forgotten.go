@@ -28,10 +28,18 @@ func (f forgottenLoss) bytes() int64 {
 	return int64(forgottenBytes + len(f.Series.Name) + len(f.Series.Device) + spanBytes*(len(f.Spans)+len(f.Undeleted)))
 }
 
-func (all *losses) keepByName(lost retention.Lost) {
+func (f forgottenLoss) countsAt(index uint64) bool {
+	return f.From <= index && (f.Until == 0 || index < f.Until)
+}
+
+// keepByName keeps no history, so an earlier index may see what a record has gained since.
+func (all *losses) keepByName(lost retention.Lost, from uint64) {
+	if known, has := all.forgotten[lost.Series]; has && known.Until == 0 {
+		from = known.From
+	}
 	all.dropByName(lost.Series)
 	if !lost.Empty() {
-		all.enterByName(forgottenLoss{Series: lost.Series, Spans: lost.Spans, Undeleted: lost.Undeleted})
+		all.enterByName(forgottenLoss{Series: lost.Series, Spans: lost.Spans, Undeleted: lost.Undeleted, From: from})
 	}
 }
 
@@ -51,7 +59,7 @@ func (all *losses) dropByName(name series.Series) {
 
 // lostUnindexed returns the record of a series that is not in the index.
 func (s *State) lostUnindexed(name series.Series, index uint64) retention.Lost {
-	if known, has := s.losses.forgotten[name]; has && (known.Until == 0 || index < known.Until) {
+	if known, has := s.losses.forgotten[name]; has && known.countsAt(index) {
 		return known.lost()
 	}
 	return retention.Lost{Series: name, Spans: s.unnamedLoss().of(name)}
@@ -75,14 +83,14 @@ func (s *State) recallLoss(r *record) {
 	s.losses.dropByName(r.series())
 	switch {
 	case has:
-		s.losses.add(r.id, lossOf(0, known.lost()))
+		s.losses.add(r.id, lossOf(known.From, known.lost()))
 		if known.Until != 0 {
 			s.losses.add(r.id, loss{index: known.Until})
 		}
 		s.doubtValues(r)
 	case !s.isBrought(r.device.key):
 		if spans := s.losses.unnamed.of(r.series()); len(spans) > 0 {
-			s.losses.add(r.id, loss{spans: spans})
+			s.losses.add(r.id, loss{index: s.Applied, spans: spans})
 		}
 	}
 }
@@ -93,9 +101,10 @@ func (s *State) lossIsSettled(r *record) bool { return len(s.losses.byID[r.id]) 
 // outlive is for a series that leaves the index.
 func (s *State) outlive(r *record) {
 	if lost := s.lostNow(r); s.keepsLosses() && (len(lost.Undeleted) > 0 || !slices.Equal(lost.Spans, s.losses.unnamed.of(lost.Series))) {
-		s.losses.keepByName(lost)
+		s.losses.keepByName(lost, s.losses.at(r.id, math.MaxUint64).index)
 	}
 	s.losses.remove(r.id)
+	s.losses.keepBehind(r.id, retention.Value{})
 }
 
 // boundForgotten leaves an eighth of the room free, so that it seldom sorts.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -60,9 +61,11 @@ func (s *State) gatherLosses(index uint64, sel *LostSelection) (all []Loss, _ er
 		}
 	}
 	records, others := s.pickLosses(sel)
-	unindexed := make([]Loss, len(others)) // before a pause lets them enter the index
-	for i, name := range others {
-		unindexed[i].Lost = s.lostUnindexed(name, index)
+	var unindexed []Loss // before a pause lets them enter the index
+	for _, name := range others {
+		if len(sel.Exact) > 0 || s.losses.forgotten[name].countsAt(index) {
+			unindexed = append(unindexed, Loss{Lost: s.lostUnindexed(name, index)})
+		}
 	}
 	for _, r := range records {
 		if !rd.pause() {
@@ -102,11 +105,7 @@ func (s *State) pickLosses(sel *LostSelection) (records []*record, others []seri
 	}
 	if len(sel.Exact) == 0 {
 		records = s.index.series
-		for name, known := range s.losses.forgotten {
-			if known.Until == 0 || s.readable(0, known.Until) {
-				others = append(others, name)
-			}
-		}
+		others = slices.Collect(maps.Keys(s.losses.forgotten))
 	} else {
 		records = slices.Compact(slices.SortedFunc(slices.Values(records), compareRecords))
 	}
@@ -117,7 +116,10 @@ func (s *State) pickLosses(sel *LostSelection) (records []*record, others []seri
 func (rd *reading) lossOf(r *record) Loss {
 	l := Loss{Lost: rd.s.lostAt(r, rd.index), ID: r.id}
 	if rd.s.index.byID(r.id) == nil { // it has left during a pause
-		return Loss{Lost: rd.s.lostUnindexed(r.series(), rd.index)}
+		if known := rd.s.losses.forgotten[r.series()]; known.countsAt(rd.index) {
+			return Loss{Lost: known.lost()}
+		}
+		return Loss{}
 	}
 	from, cutoff := max(rd.sel.First, rd.storedFrom(r)), max(rd.cutoffs.of(r), rd.s.dueBefore(r, rd.sel.Clock))
 	if last := min(rd.sel.Last, cutoff-1); from < cutoff && from <= last && rd.mayStore(r, from, last) {

@@ -9,7 +9,7 @@ import (
 )
 
 func (all *losses) stored() *storedLosses {
-	if len(all.byID)+len(all.forgotten)+len(all.unnamed.spans)+len(all.unnamed.policies) == 0 {
+	if len(all.byID)+len(all.forgotten)+len(all.behind)+len(all.unnamed.spans)+len(all.unnamed.policies) == 0 {
 		return nil
 	}
 	stored := &storedLosses{Unnamed: all.unnamed.spans}
@@ -30,6 +30,9 @@ func (all *losses) stored() *storedLosses {
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(all.forgotten), series.Compare) {
 		stored.Forgotten = append(stored.Forgotten, all.forgotten[name])
+	}
+	for _, id := range slices.Sorted(maps.Keys(all.behind)) {
+		stored.Behind = append(stored.Behind, Sparing{Series: id, Value: all.behind[id]})
 	}
 	for _, p := range all.unnamed.policies {
 		stored.Policies = append(stored.Policies, p.Rules())
@@ -60,6 +63,12 @@ func (s *State) restoreLosses(stored *storedLosses) bool {
 			return false
 		}
 		s.losses.enterByName(known)
+	}
+	for _, one := range stored.Behind {
+		if s.index.byID(one.Series) == nil {
+			return false
+		}
+		s.losses.keepBehind(one.Series, one.Value)
 	}
 	s.losses.unnamed.spans = stored.Unnamed
 	for _, rules := range stored.Policies {

@@ -123,7 +123,7 @@ func (s *State) retain(e *Retain, mayRelax bool) *Result {
 				erasers[r.keepFrom] = s.newEraser(math.MinInt64, r.keepFrom-1)
 				erasers[r.keepFrom].spares = true
 			}
-			s.recordUnread(r)
+			s.recordUnread(r, r.keepFrom)
 			erasers[r.keepFrom].erase(r)
 			r.keepFrom = open
 			s.reopen(r)
@@ -131,6 +131,7 @@ func (s *State) retain(e *Retain, mayRelax bool) *Result {
 		}
 	}
 	s.findLatestCutoff()
+	s.doubtWaiting()
 	if e.Spares {
 		s.dropOrphans(e, freed)
 	}

@@ -181,6 +181,7 @@ func (e *Spare) apply(s *State, _ []byte) *Result {
 			found.Lost = s.storedBounds(r, s.purgeFrom(r), found.Before-1)
 		}
 		s.setLost(r, united(s.lostNow(r), found.Lost))
+		s.doubtValues(r)
 		freed.add(r, s.purgeFrom(r), found.Before)
 		s.setSparing(r, found.Value, found.Before)
 	}
@@ -210,6 +211,11 @@ func (s *State) bestow(e *Bestow) {
 			continue
 		}
 		r := s.define(given.Series)
+		if !e.Mirror && s.waitsBehind(r, given.Value) {
+			s.losses.keepBehind(r.id, given.Value)
+			s.doubtValues(r)
+			continue
+		}
 		purgeFrom := s.sparings.now(r.id).PurgeFrom
 		if e.Mirror {
 			s.noteUntold(r)
@@ -231,7 +237,8 @@ func (s *State) giveUpExpired(r *record, value retention.Value, due int64) int64
 	if !s.keepsLosses() {
 		return max(r.keepFrom, due)
 	}
-	s.recordUnread(r)
+	s.recordUnread(r, r.keepFrom)
+	s.losses.keepBehind(r.id, retention.Value{})
 	lost := s.lostNow(r)
 	if due > r.keepFrom {
 		lost.Spans = lost.Spans.Union(s.storedBounds(r, r.keepFrom, due-1).Spans)
@@ -253,7 +260,7 @@ func (e *Bestow) changes(s *State, given retention.Spared) bool {
 	if e.Mirror {
 		return e.Clock != 0 || given.Value != own || !sameBits(given.Value.V, own.V) || s.mayStoreExpired(r, s.purgeFrom(r))
 	}
-	return given.Value.Outlasts(own)
+	return given.Value.Outlasts(own) || s.waitsBehind(r, given.Value)
 }
 
 // Unbestowed returns those of the entry's values that would change their series.

@@ -33,7 +33,7 @@ func (s *State) addPoints(files []manifest.Built, life Lifetime) {
 
 // unpurge takes a series' purge time back. Only some of the old points after that may be left, so it hides them all.
 func (s *State) unpurge(r *record, from int64) {
-	if from < r.keepFrom {
+	if s.doubtIfWaiting(r); from < r.keepFrom {
 		s.doubtValues(r)
 	}
 	if before := s.purgeFrom(r); from < before {
@@ -46,8 +46,12 @@ func (s *State) unpurge(r *record, from int64) {
 
 // eraseGone erases a span from what a series keeps of the points that are gone, and reports whether that had any.
 func (s *State) eraseGone(r *record, first, last int64) (took bool) {
+	if s.losses.behind[r.id].Within(first, last) {
+		s.losses.keepBehind(r.id, retention.Value{})
+	}
 	if one := s.sparings.now(r.id); one.Value.Within(first, last) {
 		s.setSparing(r, retention.Value{}, one.PurgeFrom)
+		s.doubtValues(r)
 		took = true
 	}
 	if lost := s.losses.at(r.id, math.MaxUint64).of(r.series()); lost.Undeleted.Meets(first, last) {
@@ -64,43 +68,83 @@ func (s *State) doubtValues(r *record) {
 	}
 }
 
-// endOlderValues spares a stale marker in the place of a field's last lost point, if that has left no value, and an earlier one
+// standIn is the value of a stale marker that nobody wrote, and that stands for a lost point. Those that were written are zero.
+const standIn = 1
+
+func isStandIn(r *record, v retention.Value) bool {
+	return v.Has && v.V == standIn && series.IsStale(r.name)
+}
+
+// endOlderValues spares a stale marker in the place of a field's last lost point, while that has left no value and an earlier one
 // could hold past it. A standby's backups bring their own.
 func (s *State) endOlderValues() {
-	doubted := s.losses.doubted
-	for i := 0; i < len(doubted) && !s.following(); i++ {
-		name := doubted[i].series().Numbers()
-		var kinds []*record
-		for _, one := range [...]series.Series{name, name.Text(), name.Stale()} {
-			if r := s.index.find(one); r != nil {
-				kinds = append(kinds, r)
-			}
-		}
-		if end, ends := s.lastGone(kinds); ends && slices.ContainsFunc(kinds, func(r *record) bool { return s.mayHoldPast(r, end) }) {
-			markers := s.define(name.Stale())
-			if marker, own := (retention.Value{Has: true, T: end}), s.sparings.now(markers.id); marker.Outlasts(own.Value) {
-				s.setSparing(markers, marker, own.PurgeFrom)
-			}
-		}
+	for i := 0; i < len(s.losses.doubted) && !s.following(); i++ {
+		s.endOlderValuesOf(s.losses.doubted[i].series().Numbers())
 	}
 	s.losses.doubted = nil
 }
 
-// lastGone returns the time up to which a field has lost points that have left no value, unless a later one has.
-func (s *State) lastGone(kinds []*record) (end int64, ends bool) {
-	for _, r := range kinds {
-		undeleted := s.lostNow(r).Undeleted
-		last, has := undeleted.End()
-		if !has || s.sparings.now(r.id).Value.Within(last, math.MaxInt64) {
-			continue
+func namesOfKinds(field series.Series) [3]series.Series {
+	return [...]series.Series{field, field.Text(), field.Stale()}
+}
+
+// kindsOf returns those that a field has of numbers, text and stale markers.
+func (s *State) kindsOf(field series.Series) (kinds []*record) {
+	for _, name := range namesOfKinds(field) {
+		if r := s.index.find(name); r != nil {
+			kinds = append(kinds, r)
 		}
-		// It may have got those points again, once its cut-off had gone back.
-		if from := max(undeleted[len(undeleted)-1].First, r.keepFrom); !s.mayStoreNow(r, from, last) && (!ends || last > end) {
+	}
+	return kinds
+}
+
+func (s *State) endOlderValuesOf(field series.Series) {
+	kinds := s.kindsOf(field)
+	for _, r := range kinds {
+		s.bringForward(r)
+	}
+	var wanted retention.Value
+	if end, ends := s.lastGone(field, kinds); ends && slices.ContainsFunc(kinds, func(r *record) bool { return s.mayHoldPast(r, end) }) {
+		wanted = retention.Value{Has: true, T: end, V: standIn}
+	} else if s.index.find(field.Stale()) == nil {
+		return
+	}
+	markers := s.define(field.Stale())
+	if own := s.sparings.now(markers.id); wanted.Outlasts(own.Value) || isStandIn(markers, own.Value) && wanted != own.Value {
+		s.setSparing(markers, wanted, own.PurgeFrom)
+	}
+}
+
+// lastGone returns the time up to which a field has lost points that have left no value, unless a later value ends them all.
+func (s *State) lastGone(field series.Series, kinds []*record) (end int64, ends bool) {
+	for _, name := range namesOfKinds(field) {
+		known := s.losses.forgotten[name]
+		if last, has := known.Undeleted.End(); has && known.Until == 0 && (!ends || last > end) {
 			end, ends = last, true
 		}
 	}
-	return end, ends && (end == math.MaxInt64 || !slices.ContainsFunc(kinds, func(r *record) bool {
-		return s.sparings.now(r.id).Value.Within(end+1, math.MaxInt64) && r.keepFrom > end
+	var newest retention.Value // that has expired
+	for _, r := range kinds {
+		value, undeleted := s.sparings.now(r.id).Value, s.lostNow(r).Undeleted
+		if isStandIn(r, value) {
+			value = retention.Value{}
+		}
+		if value.Outlasts(newest) && value.T < r.keepFrom {
+			newest = value
+		}
+		last, has := undeleted.End()
+		if has && !value.Within(last, math.MaxInt64) && (!ends || last > end) && !s.hasAgain(r, undeleted[len(undeleted)-1]) {
+			end, ends = last, true
+		}
+	}
+	return end, ends && !newest.Outlasts(retention.Value{Has: true, T: end})
+}
+
+// hasAgain reports whether a series has been given a lost span's points again, once its cut-off had gone back.
+func (s *State) hasAgain(r *record, lost retention.Span) bool {
+	t := lost.First
+	return t >= r.keepFrom && (r.head.Holds(t, t, 0, math.MaxUint64) || r.hasRun(t, t, func(run run) bool {
+		return run.First == t && run.file.live() && r.shows(run, t, t, math.MaxUint64)
 	}))
 }
 

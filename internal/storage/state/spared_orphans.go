@@ -9,18 +9,19 @@ import (
 )
 
 // A device lives while it has a point that has not expired. A stale marker is none. An entry can tell as a rule that one is
-// dead. Where a shelved slice or a run with holes leaves doubt, it takes the leader's word.
+// dead. Where a shelved slice or a run with holes leaves doubt, it takes the leader's word. It also waits for that if only the leader can tell
+// which points the device has lost.
 
 // dropOrphans takes the spared values from the dead devices, but for those that hold for ever.
 func (s *State) dropOrphans(e *Retain, freed *freeing) {
 	if s.following() { // its backups say what it spares
 		return
 	}
-	dead := map[*device]bool{}
+	dead, named := map[*device]bool{}, map[*device]bool{}
 	unchecked := func(f *file) bool { return f.Added > e.Checked }
 	for _, key := range e.Dead {
 		if d := s.index.devices[key]; d != nil && !s.regroupedSince(e.Checked) {
-			dead[d] = !s.mayLive(d, unchecked)
+			dead[d], named[d] = !s.mayLive(d, unchecked), true
 		}
 	}
 	for r := range s.eachSeries {
@@ -28,15 +29,25 @@ func (s *State) dropOrphans(e *Retain, freed *freeing) {
 			continue
 		}
 		if _, known := dead[r.device]; !known {
-			dead[r.device] = !s.mayLive(r.device, everyFile)
+			isUnknown := func(r *record) bool { return s.keepsLosses() && !s.knowsExpired(r) }
+			dead[r.device] = !s.mayLive(r.device, everyFile) && !slices.ContainsFunc(r.device.series, isUnknown)
 		}
 		if _, lasts := slices.BinarySearch(e.Forever, series.Field(r.name)); dead[r.device] && !lasts {
 			s.noteUntold(r)
-			s.recordUnread(r)
+			s.recordUnread(r, s.diedBefore(r, e.Checked, named[r.device]))
+			s.losses.keepBehind(r.id, retention.Value{})
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
 			s.setSparing(r, retention.Value{}, max(r.keepFrom, s.sparings.now(r.id).PurgeFrom))
 		}
 	}
+}
+
+// diedBefore returns a time that all points of a dead device are before, but for stale markers. If the leader has named the device, it had none left at an index.
+func (s *State) diedBefore(r *record, checked uint64, named bool) int64 {
+	if !named || !s.readable(checked, checked+1) || s.mayHaveGained(Replaced{r.series(), math.MinInt64, math.MaxInt64}, checked) {
+		return r.keepFrom
+	}
+	return min(r.keepFrom, s.cutoffsAt(checked).of(r))
 }
 
 // mayLive reports whether the heads or some slices may have a point of a device, or it is a copy whose points may be on their way.
@@ -62,7 +73,7 @@ func (s *State) Doubtful(since uint64) (devices [][]series.Series, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	changed := func(r *record) bool {
-		return s.sparings.now(r.id).Index > since || since < s.Floor && s.LastErasure > since ||
+		return s.sparings.now(r.id).Index > since || s.keepsLosses() && !s.knowsExpired(r) || since < s.Floor && s.LastErasure > since ||
 			slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Index > since })
 	}
 	rd := s.newReading(s.Applied, new(Selection))

@@ -2,8 +2,10 @@ package state
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Expired is what a state knows of a series' spared value at one index.
@@ -86,6 +88,16 @@ func (s *State) Unspared() ([]uint32, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.unspared(func(*record) bool { return true })
+}
+
+// UnsparedOn returns those of the Unspared that some devices have. Their keys are sorted.
+func (s *State) UnsparedOn(devices []series.Device) ([]uint32, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.unspared(func(r *record) bool {
+		_, listed := slices.BinarySearch(devices, r.device.key)
+		return listed
+	})
 }
 
 // Reopened returns those of the Unspared whose cut-offs some rules would take back.

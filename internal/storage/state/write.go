@@ -127,6 +127,9 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if brought != nil {
 		s.keepStrings(brought, sv.receipt)
 	}
+	if w.Carries {
+		s.doubtWritten()
+	}
 	if w.Carries && len(sv.receipt.TooOld) > 0 {
 		s.spareTooOld(w.By, sv.receipt.TooOld, cmp.Or(brought, sv.spelt))
 	}
