@@ -3,7 +3,6 @@ package e2e
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -52,7 +51,7 @@ func (s *site) printRows(rows tree.Rows, columns []value.Column) (printed []stri
 	defer rows.Close()
 	for {
 		batch, err := rows.Next(s.t.Context())
-		if errors.Is(err, io.EOF) {
+		if errors.Is(err, tree.ErrEnd) {
 			slices.Sort(printed)
 			return printed
 		}

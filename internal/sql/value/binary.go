@@ -77,7 +77,27 @@ func appendBinaryNumeric(dst []byte, v Value) ([]byte, error) {
 	}
 	m := codecs.Get().(*pgtype.Map)
 	defer codecs.Put(m)
-	return m.Encode(pgtype.NumericOID, pgtype.BinaryFormatCode, n, dst)
+	encoded, err := m.Encode(pgtype.NumericOID, pgtype.BinaryFormatCode, n, nil)
+	if err != nil {
+		return nil, err
+	}
+	return appendStripped(dst, encoded), nil
+}
+
+// appendStripped drops the groups of four zeros at both ends of a binary numeric. PostgreSQL never sends those, and JDBC misreads them.
+func appendStripped(dst, numeric []byte) []byte {
+	be := binary.BigEndian
+	weight, signAndScale, groups := be.Uint16(numeric[2:]), numeric[4:8], numeric[8:]
+	for len(groups) > 0 && be.Uint16(groups) == 0 {
+		weight, groups = weight-1, groups[2:]
+	}
+	for len(groups) > 0 && be.Uint16(groups[len(groups)-2:]) == 0 {
+		groups = groups[:len(groups)-2]
+	}
+	if len(groups) == 0 {
+		weight = 0
+	}
+	return append(append(be.AppendUint16(be.AppendUint16(dst, uint16(len(groups)/2)), weight), signAndScale...), groups...)
 }
 
 func appendBinaryArray(dst []byte, t Type, elements []Value) (_ []byte, err error) {

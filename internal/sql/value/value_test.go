@@ -80,6 +80,9 @@ func TestFormsAreReadAndWrittenAsByPostgreSQL(t *testing.T) {
 		}
 		// Forms may differ in their padding, so each side reads the other's.
 		ours, _ := value.AppendBinary([]byte{}, of, v)
+		if of == value.Numeric && !bytes.Equal(ours, want.Rows[0][1]) { // JDBC reads only PostgreSQL's own
+			t.Errorf("numeric %q is %x in binary, want %x", input, ours, want.Rows[0][1])
+		}
 		if echo := p.Conn.ExecParams(t.Context(), "SELECT $1", [][]byte{ours}, []uint32{uint32(of)}, []int16{1}, nil).Read(); of != value.Int2Vector &&
 			(echo.Err != nil || !bytes.Equal(echo.Rows[0][0], want.Rows[0][0])) {
 			t.Errorf("%s %q in binary is read as %q, %v", of, input, echo.Rows, echo.Err)
