@@ -684,6 +684,7 @@ paths:
                         reason: {type: string}
                         lag_ns: {type: integer, format: int64}
                         open: {type: integer}
+                        left_out: {type: integer, description: "The final windows that have no statistics, or the final starts and ends that episodes lack."}
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: applyRules

@@ -198,6 +198,8 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | Entry | Decision |
 |---|---|
 | [rules](rules.md) | Alerts and statistics follow marks in the log, and a screen spares quiet devices their queries |
+| [failing-by-series](failing-by-series.md) | What a rule fails on stays marked and is named, and nothing else waits for it |
+| [rights-of-rules](rights-of-rules.md) | Rules claim their series, episodes hide behind fields and scopes, and results leave room to senders |
 | [answers-on-the-wire](answers-on-the-wire.md) | Fast JSON, Arrow, and when to compress |
 | [compact-answers](compact-answers.md) | Fixed-width fields in blocks, cheaper than the bytes that they save |
 | [short-charts](short-charts.md) | Raw calls on sockets, reused plans, and a walk that waits for no pick |

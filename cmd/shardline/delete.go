@@ -62,10 +62,22 @@ func (c *deleteCommand) Run(ctx context.Context, parent *adminCommand) error {
 	case err != nil:
 		return explain(err)
 	case !c.Yes:
+		defer warnOfRules(ctx, parent)
 		return notConfirmed(loss)
 	}
 	fmt.Println("Deleted", loss)
 	return nil
+}
+
+// warnOfRules follows the preview of a delete, which counts only the points that it names.
+func warnOfRules(ctx context.Context, parent *adminCommand) {
+	node, err := parent.connect(ctx)
+	if err != nil {
+		return
+	}
+	if rules, _ := node.Rules(ctx); len(rules) > 0 {
+		fmt.Println("Any statistics and episodes that rules have stored of those points would go too. A shorter retention keeps them.")
+	}
 }
 
 // checkBounds refuses a slip, such as an unset variable, in a command that changes stored points.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -103,13 +104,21 @@ func (*ruleListCommand) Run(ctx context.Context, parent *ruleCommand) error {
 		return err
 	}
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "RULE\tKIND\tOWNER\tOPEN\tLAG\tSTATE")
+	hasLeftOut := slices.ContainsFunc(all, func(r rule.Status) bool { return r.LeftOut > 0 })
+	ifLeftOut := func(cell any) string {
+		if hasLeftOut {
+			return fmt.Sprint(cell, "\t")
+		}
+		return ""
+	}
+	fmt.Fprintf(w, "RULE\tKIND\tOWNER\tOPEN\tLAG\t%sSTATE\n", ifLeftOut("LEFT OUT"))
 	for _, r := range all {
 		open := "-"
 		if r.Kind == rule.AlertKind {
 			open = fmt.Sprint(r.Open)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%v\t%s\n", r.Name, r.Kind, r.Owner, open, r.Lag.Round(time.Second), strings.TrimSuffix(r.State+": "+r.Reason, ": "))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%v\t%s%s\n", r.Name, r.Kind, r.Owner, open, r.Lag.Round(time.Second), ifLeftOut(r.LeftOut),
+			strings.TrimSuffix(r.State+": "+r.Reason, ": "))
 	}
 	return w.Flush()
 }

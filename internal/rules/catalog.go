@@ -67,6 +67,8 @@ func (c *catalog) named(name string) *program {
 // obstacle returns why a rule may not run at some time, or nil.
 func (c *catalog) obstacle(p *program, now time.Time) error {
 	switch {
+	case p.Lapsed:
+		return fmt.Errorf("the token %s has not worked for a week, and points no longer wait for its rule: apply that again", p.Owner.Name)
 	case c.revoked[p.Revocation]:
 		return fmt.Errorf("the token %s was revoked: apply the rule again", p.Owner.Name)
 	case !p.Owner.Expires.IsZero() && !now.Before(p.Owner.Expires):

@@ -141,6 +141,11 @@ func (s *Service) claimStatistics(ctx context.Context, c *catalog, p *program, l
 	if goesOn && slices.Equal(scopeOf(&old.Owner), own.Scope) {
 		return nil
 	}
+	if !goesOn {
+		if err := s.checkFinal(ctx, p, old, rivals, line); err != nil {
+			return err
+		}
+	}
 	foreign, found, err := s.findSeries(ctx, own.selectors(), func(name series.Series) bool { return own.has(name) && !isOwnedBy(p.Name, name, rivals) })
 	if found {
 		return refuse(line, "%s would overwrite the points of %.300v: choose another measurement for into, or delete those first", p.Name, foreign)
@@ -169,6 +174,29 @@ func (c *claimed) replaces(earlier rule.Claim) bool {
 	}
 	return c.Into == earlier.Into && hasAll(c.Series, earlier.Series) && hasAll(c.Functions, earlier.Functions) &&
 		(hasAll(c.Scope, earlier.Scope) || slices.Contains(c.Scope, chart.EverySeries))
+}
+
+// checkFinal refuses windows of a new length in a measurement that has final ones, as both would count the same points. It also
+// refuses to take final series over for another source, which lacks the record that keeps them.
+func (s *Service) checkFinal(ctx context.Context, p, old *program, rivals []claimed, line int) error {
+	keepsWindows := old != nil && old.Store != nil && old.Store.Into == p.Store.Into && old.Store.Every == p.Store.Every
+	for _, c := range rivals {
+		takesOver := c.name == p.Name && c.Aggregation().Functions&p.Store.Aggregation().Functions != 0
+		var refusal error
+		switch {
+		case c.Every != p.Store.Every && (takesOver || !keepsWindows):
+			refusal = refuse(line, "every: %s has final statistics for windows of %v: keep that length, or choose another measurement for into",
+				c.Into, time.Duration(c.Every))
+		case c.Measurement != p.Store.Measurement && takesOver:
+			refusal = refuse(line, "series: %s has final statistics of another measurement: read that one, or choose another for into", c.Into)
+		default:
+			continue
+		}
+		if isFinal, err := s.hasFinalResults(ctx, &c.Store, p.Store.Every); err != nil || isFinal {
+			return cmp.Or(err, refusal)
+		}
+	}
+	return nil
 }
 
 // claimEpisodes adds the claim of an alert, unless its name has episodes that no rule is known to have written.

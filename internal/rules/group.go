@@ -65,10 +65,12 @@ type task struct {
 	err, notifyErr   error
 	notified         notified
 	isDear           bool // it has manyDevices, so it skips every other tick
+	isBehind         bool // its last round left work
 
 	// Only its rounds use these.
 	screen                 *screen
 	live, changes, history lane
+	failed                 lane
 	handed                 handed
 	readers                readers
 	storedInDoubt          rule.Span // the due time that was last evaluated, which stays due while the group is in doubt
@@ -102,7 +104,7 @@ func (g *group) task(sum *state.WatchSummary) *task {
 	}
 	if t.id != sum.Spec.ID && !t.running {
 		t.id, t.report, t.err, t.nextRound = sum.Spec.ID, nil, nil, 0
-		t.live, t.changes, t.history, t.storedInDoubt = lane{}, lane{}, lane{}, rule.Span{}
+		t.live, t.changes, t.history, t.failed, t.storedInDoubt = lane{}, lane{}, lane{}, lane{}, rule.Span{}
 	}
 	return t
 }
@@ -173,7 +175,7 @@ func (g *group) isDue(c *catalog, t *task, sum *state.WatchSummary, now int64, i
 	if t.running || p == nil || p.spec.ID != sum.Spec.ID || !p.Deleted && c.obstacle(p, time.Unix(0, now)) != nil {
 		return false
 	}
-	rested, behind := g.Runtime.Now() >= t.nextRound, sum.Round == 0 || sum.Taken+sum.Backlog > 0
+	rested, behind := g.Runtime.Now() >= t.nextRound, sum.Round == 0 || sum.Taken+sum.Backlog+sum.Failed > 0
 	if sum.Spec.Every == 0 {
 		if sum.Round == 0 && g.Runtime.Now() < c.knownSince[p.Name]+alertsLease {
 			return false
@@ -204,7 +206,7 @@ func (g *group) plan(entry *state.Evaluate, c *catalog, watches []state.WatchSum
 		step := rule.Step{Name: sum.Spec.Name, ID: t.id, Sent: t.sent, Report: t.report}
 		if (t.report == nil || isTick) && g.isDue(c, t, &sum, entry.Now, isTick) {
 			step.Advance = advanceOf(&sum.Spec, entry.Now)
-			r := &round{group: g, task: t, liveFrom: step.Advance.LiveFrom, inDoubt: g.Runtime.Now() < t.doubtUntil}
+			r := &round{group: g, task: t, now: entry.Now, liveFrom: step.Advance.LiveFrom, inDoubt: g.Runtime.Now() < t.doubtUntil}
 			r.evaluator = evaluator{Service: g.Service, program: c.named(sum.Spec.Name), horizon: step.Advance.Horizon}
 			begun = append(begun, r)
 		}
@@ -268,10 +270,10 @@ func (g *group) finish(r *round, err error) {
 	}
 	if r.inDoubt || r.unsure { // what is done waits in the backlog to be checked, so that the next leader goes on with the rest
 		r.report.Added = append(r.report.Added, r.report.Done...)
-		r.report.Live, r.report.Cleared = false, nil
+		r.report.Live, r.report.Cleared, r.report.Mended = false, nil, nil
 	}
 	t.running, t.report, t.err, t.nextRound = false, &r.report, err, now+marksEvery
-	t.isDear = r.devices > manyDevices
+	t.isDear, t.isBehind = r.devices > manyDevices, r.unfinished
 	switch {
 	case r.unfinished && !r.unsure:
 		t.nextRound = now

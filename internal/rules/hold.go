@@ -33,9 +33,12 @@ var (
 	watchMethod    = rpc.NewMethod[watchRequest, rpc.Empty]("rules.Watch")
 )
 
+// isAwaited reports whether points wait for a rule.
+func (p *program) isAwaited() bool { return p.Store != nil && !p.Deleted && !p.Lapsed }
+
 // feeds reports whether a rule may write what another reads.
 func (p *program) feeds(other *program) bool {
-	return !p.Deleted && !other.Deleted && p.Store != nil && other.Store != nil && p.Store.Into == other.Store.Measurement
+	return p.isAwaited() && other.isAwaited() && p.Store.Into == other.Store.Measurement
 }
 
 func (c *catalog) isFed(p *program) bool {
@@ -52,7 +55,7 @@ func (s *Service) logHolds(ctx context.Context, w home.Watcher, c *catalog) erro
 	}
 	entry, isRenaming := &state.Await{Version: c.version}, len(t.Renames) > 0 && t.HeldBaton().Number != 0
 	for _, p := range c.programs {
-		if p.Store == nil || p.Deleted || !p.spec.IsCurrent() {
+		if !p.isAwaited() || !p.spec.IsCurrent() {
 			continue
 		}
 		switch isFed := c.isFed(p); {

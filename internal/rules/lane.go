@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -27,9 +26,10 @@ const (
 // errDivided ends a step that has neither failed nor been done.
 var errDivided = errors.New("the step was divided")
 
-// lane is what rounds remember of one kind of steps: the live ones, those of changed points, or those of the backlog.
+// lane is what rounds remember of one kind of steps: the live ones, or those of changed points, of the backlog, or of failures.
 type lane struct {
 	order      order
+	names      map[series.Device][]string // if not nil, its only series
 	setbacks   map[series.Device]setback
 	wasted     time.Duration // on failed steps, in this round
 	restsUntil time.Duration
@@ -103,10 +103,10 @@ func (l *lane) failed(batch []job, err error, timedOut bool, now time.Duration) 
 }
 
 // passed follows a step that has stored all but the rejected results.
-func (l *lane) passed(batch []job, rejected map[series.Device]error, now time.Duration) {
+func (l *lane) passed(batch []job, rejected map[series.Device]rejection, now time.Duration) {
 	for _, j := range batch {
 		b := l.setbacks[j.device]
-		b.err, b.at, b.isPartial, b.most = rejected[j.device], now, true, min(2*l.mostWith(j.device), batchSeries)
+		b.err, b.at, b.isPartial, b.most = rejected[j.device].err, now, true, min(2*l.mostWith(j.device), batchSeries)
 		if b.err == nil && b.most == batchSeries {
 			delete(l.setbacks, j.device)
 		} else {
@@ -137,46 +137,28 @@ func (l *lane) failure() error {
 	return fmt.Errorf("%d devices fail, such as %w", len(named), named[0])
 }
 
-// seriesError is a failure of one series, or of all that the rule reads on a device.
-type seriesError struct {
-	source series.Series
-	error
-}
-
-func failureOf(j job, err error) error {
-	e := seriesError{series.Series{Device: j.device}, err}
-	if len(j.names) == 1 {
-		e.source.Name = series.Field(j.names[0])
-	}
-	return e
-}
-
-// Error keeps room for the cause within a rule's reason.
-func (e seriesError) Error() string {
-	short := func(text string, most int) string {
-		if cut := fmt.Sprintf("%.*s", most, text); cut != text {
-			return cut + "..."
-		}
-		return text
-	}
-	return short(series.Series{Name: short(e.source.Name, 64), Device: e.source.Device}.String(), 300) + ": " + e.error.Error()
-}
-
-func (e seriesError) Unwrap() error { return e.error }
-
 // step does a batch within a limit, and notes in the lane how each of its devices has fared.
 func (r *round) step(ctx context.Context, l *lane, batch []job, limit time.Duration, do func(context.Context, []job) error) error {
 	began := r.Runtime.Now()
 	ctx, cancel := r.Runtime.WithTimeout(ctx, limit*time.Duration(1+l.setbacks[batch[0].device].timeouts))
 	defer cancel()
-	r.rejected = nil
-	err := func() (err error) {
+	try := func(ctx context.Context, batch []job) (err error) {
 		defer r.contain(&err)
 		if err := do(ctx, batch); err != nil {
 			return err
 		}
-		return r.rejected[""] // of a result that names no source
-	}()
+		return r.rejected[""].err // of a result that names no source
+	}
+	r.rejected = nil
+	err := try(ctx, batch)
+	if err != nil && !errors.Is(err, errDivided) && len(batch) == 1 && r.Store != nil && !r.unsure {
+		if ctx.Err() == nil {
+			err = r.tryApart(ctx, batch[0], err, try)
+		} else if l.setbacks[batch[0].device].timeouts == mostTimeouts {
+			r.reject(result{source: batch[0]}, err)
+			err = nil
+		}
+	}
 	now := r.Runtime.Now()
 	switch {
 	case errors.Is(err, errDivided):
@@ -188,23 +170,4 @@ func (r *round) step(ctx context.Context, l *lane, batch []job, limit time.Durat
 		l.passed(batch, r.rejected, now)
 	}
 	return err
-}
-
-// reject notes that a result cannot be stored. Its step goes on with the others, and its device stays marked.
-func (r *round) reject(res result, err error) {
-	if r.rejected == nil {
-		r.rejected = map[series.Device]error{}
-	}
-	r.rejected[res.source.device] = cmp.Or(r.rejected[res.source.device], failureOf(res.source, err))
-}
-
-// contain, when deferred, turns a panic into an error. Marks outlast a node, so the same panic would end each new leader in turn.
-func (s *Service) contain(err *error) {
-	if s.Bug == nil {
-		return
-	}
-	if thrown := recover(); thrown != nil {
-		s.Bug(fmt.Errorf("%v", thrown), debug.Stack())
-		*err = fmt.Errorf("a bug, which the node's log describes: %v", thrown)
-	}
 }

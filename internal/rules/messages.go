@@ -26,6 +26,7 @@ type progress struct {
 	Open          int
 	Alerts        []openAlert
 	Until         int64 // up to when an alert has been evaluated, or zero before its first round
+	LeftOut       int
 }
 
 type openAlert struct {

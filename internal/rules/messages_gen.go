@@ -248,8 +248,8 @@ func (z *openAlert) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendString(o, z.State)
@@ -271,6 +271,7 @@ func (z *progress) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.Until)
+	o = msgp.AppendInt(o, z.LeftOut)
 	return
 }
 
@@ -399,6 +400,14 @@ func (z *progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LeftOut, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeftOut")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -420,7 +429,7 @@ func (z *progress) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.Alerts[za0001].Fields[za0002])
 		}
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.IntSize
 	return
 }
 

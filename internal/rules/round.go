@@ -34,6 +34,7 @@ type round struct {
 	evaluator
 	group    *group
 	task     *task
+	now      int64 // by the group's clocks, when it began
 	liveFrom int64
 	inDoubt  bool // see doubtTime
 
@@ -43,7 +44,7 @@ type round struct {
 	unfinished bool
 	unsure     bool // a write has failed
 
-	rejected map[series.Device]error // in the step at hand
+	rejected map[series.Device]rejection // in the step at hand
 }
 
 func (r *round) run(ctx context.Context) (err error) {
@@ -52,6 +53,9 @@ func (r *round) run(ctx context.Context) (err error) {
 		return nil
 	}
 	r.report.Round = r.watch.Round
+	if r.Store != nil && r.spec.IsCurrent() && !r.Owner.Admin {
+		r.report.LapsedBefore = r.now - int64(mostHeld)
+	}
 	r.outages, _ = r.group.State.Outages()
 	if r.Deleted {
 		return r.closeAlerts(ctx)
@@ -70,12 +74,33 @@ func (r *round) run(ctx context.Context) (err error) {
 	deadline := r.Runtime.Now() + roundTime
 	r.sweep(ctx, r.storing, &t.changes, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
 	if !r.unfinished && !r.inDoubt {
-		r.sweep(ctx, r.recalling, &t.history, r.watch.Backlog, r.horizon, deadline, history, &r.report.Cleared)
+		r.sweep(ctx, r.recalling, &t.history, r.watch.Backlog, r.historyEnd(), deadline, history, &r.report.Cleared)
 	}
-	err = cmp.Or(t.changes.failure(), t.history.failure(), err)
+	if !r.unfinished && !r.inDoubt {
+		r.retryFailed(ctx, deadline)
+	}
+	err = cmp.Or(t.failed.failure(), t.changes.failure(), t.history.failure(), err)
 	isLeft := r.unfinished || len(r.report.Added) > 0 || r.report.HandedOver == handedAtOnce
-	r.unfinished = isLeft && (err == nil || len(r.report.Done)+len(r.report.Cleared) > 0)
+	r.unfinished = isLeft && (err == nil || len(r.report.Done)+len(r.report.Cleared)+len(r.report.Mended) > 0)
 	return err
+}
+
+// historyEnd returns the time before which the backlog is worked on. On full disks, the oldest statistics go first, as each
+// week of them lets points expire.
+func (r *round) historyEnd() int64 {
+	if r.Store == nil || len(r.watch.Backlog) == 0 || !r.group.RefusesWrites() {
+		return r.horizon
+	}
+	oldest := r.horizon
+	for _, m := range r.watch.Backlog {
+		if r.task.history.setbacks[m.Device].err == nil {
+			oldest = min(oldest, m.Span.From)
+		}
+	}
+	if oldest == r.horizon { // all have failed, perhaps for lack of space
+		oldest = slices.MinFunc(r.watch.Backlog, func(a, b rule.Mark) int { return cmp.Compare(a.Span.From, b.Span.From) }).Span.From
+	}
+	return min(r.horizon, rule.Shift(oldest, int64(7*24*time.Hour)))
 }
 
 // mayBeStored reports whether the times that are due may have results already, which no mark tells of.
@@ -174,6 +199,9 @@ func (r *round) nextBatch(l *lane, marks []rule.Mark, suits func(first, all rule
 			break
 		}
 		j := r.jobOf(m.Device, m.Span)
+		if l.names != nil {
+			j.names = l.names[m.Device]
+		}
 		batch, count, seen[m.Device] = append(batch, j), count+max(1, len(j.names)), true
 	}
 	return batch, marks[len(batch):]
@@ -207,14 +235,18 @@ func (r *round) sweep(ctx context.Context, turns sched.Semaphore, l *lane, marks
 			batch, queue = r.nextBatch(l, queue, func(first, all rule.Span) bool { return all.Length()/2 <= first.Length()/4*3+near })
 			l.order.served(batch)
 		}
+		began, doneBefore := r.Runtime.Now(), len(*done)
 		parts, err := r.stepOrDivide(ctx, l, batch, do)
 		turns.Release()
 		for _, j := range batch {
 			if m := (rule.Mark{Device: j.device, Span: j.Span}); err != nil && len(batch) > 1 {
 				queue = append(queue, m)
-			} else if parts == nil && l.setbacks[j.device].err == nil {
+			} else if err == nil && parts == nil && (l.setbacks[j.device].err == nil || r.setAside(l, j)) {
 				*done = append(*done, m)
 			}
+		}
+		if err == nil && parts == nil && len(*done) == doneBefore { // all were rejected
+			l.waste(r.Runtime.Now() - began)
 		}
 		halves, stepped = append(halves, parts...), stepped || parts == nil
 	}
@@ -229,18 +261,18 @@ func (r *round) stepOrDivide(ctx context.Context, l *lane, batch []job, do func(
 			return halves, nil
 		}
 	}
-	began := r.Runtime.Now()
+	isSized := false // tryApart does parts of it
 	err := r.step(ctx, l, batch, callLimit, func(ctx context.Context, batch []job) (err error) {
-		if halves, err = r.divide(ctx, batch); halves != nil {
-			return errDivided
-		} else if err != nil {
-			return err
+		if !isSized {
+			isSized = true
+			if halves, err = r.divide(ctx, batch); halves != nil {
+				return errDivided
+			} else if err != nil {
+				return err
+			}
 		}
 		return do(ctx, batch)
 	})
-	if err == nil && len(r.rejected) == len(batch) {
-		l.waste(r.Runtime.Now() - began)
-	}
 	return halves, err
 }
 

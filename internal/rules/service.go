@@ -134,6 +134,13 @@ func (s *Service) Watch(ctx context.Context, w home.Watcher) error {
 	if err != nil {
 		return err
 	}
+	if changed, err := s.noteStopped(ctx, w, c); err != nil {
+		return err
+	} else if changed {
+		if c, err = s.readCatalog(ctx); err != nil {
+			return err
+		}
+	}
 	if err := s.logWatches(ctx, w, c); err != nil {
 		return err
 	}
@@ -145,7 +152,7 @@ func (s *Service) logWatches(ctx context.Context, w home.Watcher, c *catalog) er
 	entry, logged, same := &state.Watch{Version: c.version}, w.State.Watches(), true
 	for _, p := range c.programs {
 		at := slices.IndexFunc(logged, func(sum state.WatchSummary) bool { return sum.Spec.Name == p.Name })
-		if s.isIdle() || p.Deleted && (at < 0 || logged[at].Open+logged[at].Ended == 0) {
+		if s.isIdle() || p.Lapsed || p.Deleted && (at < 0 || logged[at].Open+logged[at].Ended == 0) {
 			continue
 		}
 		entry.Specs, same = append(entry.Specs, p.spec), same && at >= 0 && logged[at].Spec.ID == p.spec.ID

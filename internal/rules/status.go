@@ -52,11 +52,11 @@ func (s *Service) serveProgress(_ context.Context, req *progressRequest) (*progr
 func (s *Service) progressIn(w home.Watcher, watches []state.WatchSummary) (all []progress) {
 	now := s.Runtime.Wall()
 	for _, sum := range watches {
-		p := progress{Name: sum.Spec.Name, ID: sum.Spec.ID, State: rule.OK, Open: sum.Open, LagNanos: lagOf(&sum, now.UnixNano())}
+		p := progress{Name: sum.Spec.Name, ID: sum.Spec.ID, State: rule.OK, Open: sum.Open, LeftOut: sum.LeftOut, LagNanos: lagOf(&sum, now.UnixNano())}
 		if sum.Spec.Every == 0 && sum.Round > 0 {
 			p.Until = sum.Due
 		}
-		failure, unsent := s.group(w.Group).failures(p.Name)
+		isBehind, failure, unsent := s.group(w.Group).troubles(p.Name)
 		if c := s.catalog.Load(); c != nil && c.named(p.Name) != nil {
 			failure = cmp.Or(c.obstacle(c.named(p.Name), now), failure)
 		}
@@ -69,7 +69,8 @@ func (s *Service) progressIn(w home.Watcher, watches []state.WatchSummary) (all 
 			p.State, p.Reason = rule.CannotEvaluate, fmt.Sprintf("group %d is %v behind", w.Group, lag.Round(time.Second))
 		case unsent != nil:
 			p.State, p.Reason = rule.CannotNotify, fmt.Sprintf("%.300v", unsent)
-		case sum.Round == 0 || sum.Backlog > 0 || sum.Given > 0 || sum.Spec.Every > 0 && sum.Fresh+sum.Taken > 0:
+		case sum.Round == 0 || sum.Backlog+sum.Given+sum.Failed > 0 || sum.Spec.Every > 0 && sum.Fresh+sum.Taken > 0,
+			isBehind || lag > promisedLag(sum.Spec.Every):
 			p.State = rule.CatchingUp
 		}
 		all = append(all, p)
@@ -85,15 +86,20 @@ func lagOf(sum *state.WatchSummary, now int64) int64 {
 	return max(0, now-sum.Due-sum.Spec.Every)
 }
 
-// failures returns why a rule was not evaluated, and why its alerts were not sent. The group may be nil.
-func (g *group) failures(name string) (evaluating, notifying error) {
+// promisedLag is the most that a rule has while it keeps its times: two ticks and as long to log a round, and what windows wait for.
+func promisedLag(every int64) time.Duration {
+	return 4*tick + time.Duration(graceOf(every)) + min(mostSpread, time.Duration(every/2))
+}
+
+// troubles returns whether a rule has work left, why it was not evaluated, and why its alerts were not sent. The group may be nil.
+func (g *group) troubles(name string) (isBehind bool, evaluating, notifying error) {
 	if g == nil {
-		return nil, nil
+		return false, nil, nil
 	}
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	t := cmp.Or(g.tasks[name], new(task))
-	return cmp.Or(g.err, t.err), t.notifyErr
+	return t.isBehind, cmp.Or(g.err, t.err), t.notifyErr
 }
 
 // survey asks each group's leader, or failing that another replica. A group's reply is nil if none answers.
@@ -167,6 +173,7 @@ func (s *Service) List(ctx context.Context) ([]rule.Status, error) {
 				status.State, status.Reason = in.State, in.Reason
 			}
 			status.Lag, status.Open = max(status.Lag, time.Duration(in.LagNanos)), status.Open+in.Open
+			status.LeftOut += in.LeftOut
 		}
 		if err := c.obstacle(p, s.Runtime.Wall()); err != nil && status.State != rule.Idle {
 			status.State, status.Reason = rule.CannotEvaluate, err.Error()

@@ -28,6 +28,10 @@ type Rule struct {
 	Revocation string `json:"revocation,omitempty"`
 	// Changed is when it came to mean what it does, or was deleted.
 	Changed int64 `json:"changed"`
+	// Stopped is when statistics were first found unable to run. Once they have Lapsed, no points wait for them. Both need
+	// cluster.Version8, and an owner who is no admin.
+	Stopped int64 `json:"stopped,omitempty"`
+	Lapsed  bool  `json:"lapsed,omitempty"`
 	// A rule that is Deleted stays in the registry, to close its alerts and to keep its claims to its results.
 	Deleted bool `json:"deleted,omitempty"`
 	// The claims are of all definitions that the name has had.
@@ -146,6 +150,8 @@ type Status struct {
 	Reason string        `json:"reason,omitempty"`
 	Lag    time.Duration `json:"lag_ns"`
 	Open   int           `json:"open"` // alerts
+	// LeftOut counts the final windows that have no statistics, or the final starts and ends that episodes lack.
+	LeftOut int `json:"left_out"`
 }
 
 // Alerts lists those that are open.

@@ -3,7 +3,7 @@ package rule
 import "github.com/shardline/shardline/internal/model/selector"
 
 //go:generate go tool msgp -file watch.go -o watch_gen.go -io=false -tests=false
-//msgp:vartuple Span Mark Spec Output Holding Ended Given Step Report Advance Hold
+//msgp:vartuple Span Mark Spec Output Holding Ended Given Step Report Advance Hold Failure FailedSeries
 
 // Span is the times in [From, To).
 type Span struct{ From, To int64 }
@@ -42,6 +42,19 @@ type Hold struct {
 	Devices []Mark // that wait from an earlier time
 	// Fed says that another rule writes those points. A new series then takes them however old they are.
 	Fed bool
+}
+
+// Failure is spans in which statistics could not be stored for some series of a device. It needs cluster.Version8.
+type Failure struct {
+	Device string
+	Spans  []Span
+	Series []FailedSeries
+}
+
+// FailedSeries is one of those.
+type FailedSeries struct {
+	Name  string
+	Since int64 // when it first failed, which the group fills in
 }
 
 // Holding says that an alert's condition holds on a device, and has held since some time.
@@ -95,6 +108,11 @@ type Report struct {
 
 	// LeftOut are final windows that have points and no results. Those that are Regained have results after all.
 	LeftOut, Regained []Mark
+
+	// Mended leaves the failures, which Failed then joins. Series that have failed since before LapsedBefore may expire.
+	Mended       []Mark
+	Failed       []Failure
+	LapsedBefore int64
 }
 
 // Advance begins a round, which is about the times before Horizon. Any before LiveFrom that are still due become marks.
@@ -116,7 +134,9 @@ type Watch struct {
 
 	// These need cluster.Version8. The next Advance adds Unchecked to the backlog, and turns Restored, which is by the device of
 	// the results, into Given.
-	Unchecked, Restored, LeftOut []Mark `msg:",omitempty"`
-	Hold                         *Hold  `msg:",omitempty"`
-	HoldVersion                  uint64 `msg:",omitempty"` // of the rules that it followed from
+	Unchecked, Restored, LeftOut []Mark    `msg:",omitempty"`
+	Hold                         *Hold     `msg:",omitempty"`
+	HoldVersion                  uint64    `msg:",omitempty"` // of the rules that it followed from
+	Failed                       []Failure `msg:",omitempty"`
+	LapsedBefore                 int64     `msg:",omitempty"`
 }

@@ -143,6 +143,214 @@ func (z *Ended) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z FailedSeries) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendInt64(o, z.Since)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FailedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Since, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FailedSeries) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Failure) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Device)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
+	for za0001 := range z.Spans {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.Spans[za0001].From)
+		o = msgp.AppendInt64(o, z.Spans[za0001].To)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
+	for za0002 := range z.Series {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Series[za0002].Name)
+		o = msgp.AppendInt64(o, z.Series[za0002].Since)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Failure) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Device, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Device")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spans")
+			return
+		}
+		if cap(z.Spans) >= int(zb0002) {
+			z.Spans = (z.Spans)[:zb0002]
+		} else {
+			z.Spans = make([]Span, zb0002)
+		}
+		for za0001 := range z.Spans {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spans", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Spans[za0001].From, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0001, "From")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Spans[za0001].To, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Spans", za0001, "To")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if cap(z.Series) >= int(zb0004) {
+			z.Series = (z.Series)[:zb0004]
+		} else {
+			z.Series = make([]FailedSeries, zb0004)
+		}
+		for za0002 := range z.Series {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Series", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				z.Series[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Series", za0002, "Name")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Series[za0002].Since, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Series", za0002, "Since")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Failure) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Device) + msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Series {
+		s += 1 + msgp.StringPrefixSize + len(z.Series[za0002].Name) + msgp.Int64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Given) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -632,8 +840,8 @@ func (z *Output) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendBool(o, z.Live)
 	o = msgp.AppendInt64(o, z.LiveFrom)
@@ -698,6 +906,23 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Mended)))
+	for za0009 := range z.Mended {
+		o, err = z.Mended[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mended", za0009)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Failed)))
+	for za0010 := range z.Failed {
+		o, err = z.Failed[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Failed", za0010)
+			return
+		}
+	}
+	o = msgp.AppendInt64(o, z.LapsedBefore)
 	return
 }
 
@@ -910,6 +1135,56 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mended")
+			return
+		}
+		if cap(z.Mended) >= int(zb0010) {
+			z.Mended = (z.Mended)[:zb0010]
+		} else {
+			z.Mended = make([]Mark, zb0010)
+		}
+		for za0009 := range z.Mended {
+			bts, err = z.Mended[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mended", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failed")
+			return
+		}
+		if cap(z.Failed) >= int(zb0011) {
+			z.Failed = (z.Failed)[:zb0011]
+		} else {
+			z.Failed = make([]Failure, zb0011)
+		}
+		for za0010 := range z.Failed {
+			bts, err = z.Failed[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failed", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LapsedBefore, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LapsedBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -956,6 +1231,15 @@ func (z *Report) Msgsize() (s int) {
 	for za0008 := range z.Regained {
 		s += z.Regained[za0008].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.Mended {
+		s += z.Mended[za0009].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0010 := range z.Failed {
+		s += z.Failed[za0010].Msgsize()
+	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -1348,8 +1632,8 @@ func (z *Step) Msgsize() (s int) {
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(16)
-	var zb0001Mask uint16 /* 16 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Hold == nil {
 		zb0001Len--
@@ -1358,6 +1642,14 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.HoldVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
+	}
+	if z.Failed == nil {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
+	if z.LapsedBefore == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1490,6 +1782,23 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "HoldVersion"
 			o = append(o, 0xab, 0x48, 0x6f, 0x6c, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.HoldVersion)
+		}
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+			// string "Failed"
+			o = append(o, 0xa6, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Failed)))
+			for za0010 := range z.Failed {
+				o, err = z.Failed[za0010].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Failed", za0010)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+			// string "LapsedBefore"
+			o = append(o, 0xac, 0x4c, 0x61, 0x70, 0x73, 0x65, 0x64, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+			o = msgp.AppendInt64(o, z.LapsedBefore)
 		}
 	}
 	return
@@ -1737,6 +2046,31 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HoldVersion")
 				return
 			}
+		case "Failed":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failed")
+				return
+			}
+			if cap(z.Failed) >= int(zb0011) {
+				z.Failed = (z.Failed)[:zb0011]
+			} else {
+				z.Failed = make([]Failure, zb0011)
+			}
+			for za0010 := range z.Failed {
+				bts, err = z.Failed[za0010].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Failed", za0010)
+					return
+				}
+			}
+		case "LapsedBefore":
+			z.LapsedBefore, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LapsedBefore")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1793,6 +2127,10 @@ func (z *Watch) Msgsize() (s int) {
 	} else {
 		s += z.Hold.Msgsize()
 	}
-	s += 12 + msgp.Uint64Size
+	s += 12 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
+	for za0010 := range z.Failed {
+		s += z.Failed[za0010].Msgsize()
+	}
+	s += 13 + msgp.Int64Size
 	return
 }

@@ -46,6 +46,7 @@ type watch struct {
 	unchecked, restored   rule.Marks
 	leftOut               rule.Marks
 	hold                  hold
+	failed                failures
 }
 
 func (w *watch) allMarks() [4]rule.Marks {
@@ -58,7 +59,7 @@ func newWatch(stored *rule.Watch) *watch {
 		fresh: rule.MarksOf(stored.Fresh), taken: rule.MarksOf(stored.Taken), backlog: rule.MarksOf(stored.Backlog),
 		holdings: map[string]rule.Holding{}, ended: map[string]rule.Span{},
 		unchecked: rule.MarksOf(stored.Unchecked), restored: rule.MarksOf(stored.Restored), leftOut: rule.MarksOf(stored.LeftOut),
-		hold: newHold(stored.Hold, stored.HoldVersion),
+		hold: newHold(stored.Hold, stored.HoldVersion), failed: newFailures(stored.Failed, stored.LapsedBefore),
 	}
 	for _, h := range stored.Holdings {
 		w.holdings[h.Device] = h
@@ -80,6 +81,7 @@ func (w *watch) stored() rule.Watch {
 		Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon, Reached: w.reached, Given: w.given,
 		Fresh: w.fresh.List(), Taken: w.taken.List(), Backlog: w.backlog.List(), Holdings: w.listHoldings(), Ended: w.listEnded(),
 		Unchecked: w.unchecked.List(), Restored: w.restored.List(), LeftOut: w.leftOut.List(), Hold: w.hold.Hold, HoldVersion: w.hold.version,
+		Failed: w.failed.list(), LapsedBefore: w.failed.lapsedBefore,
 	}
 }
 
@@ -212,6 +214,7 @@ func (e *Evaluate) apply(s *State, _ []byte) *Result {
 		}
 		if step.Report != nil && step.Report.Round == w.round {
 			w.report(step.Report)
+			w.failed.report(step.Report, e.Now)
 		}
 		if step.Advance != nil {
 			s.advance(w, step.Advance)

@@ -82,7 +82,7 @@ func (s *State) heldBack(r *record, cutoff int64) int64 {
 	}
 	for _, w := range s.watches.all {
 		if w.spec.Every > 0 && cutoff > r.keepFrom {
-			cutoff = w.keeps(r, min(w.due, w.earliestMark(r.device.key), w.hold.from(r.device.key)), cutoff)
+			cutoff = w.keeps(r, min(w.due, w.earliestMark(r.device.key), w.failed.from(r), w.hold.from(r.device.key)), cutoff)
 		}
 	}
 	return cutoff
@@ -112,7 +112,7 @@ func (s *State) WaitsForStatistics(name series.Series, before int64) bool {
 	}
 	points := s.extent(r).Meet(rule.Span{From: math.MinInt64, To: before})
 	return !points.Empty() && slices.ContainsFunc(s.watches.all, func(w *watch) bool {
-		return w.spec.Every > 0 && w.keeps(r, min(w.due, w.earliestMark(name.Device)), points.To) < points.To
+		return w.spec.Every > 0 && w.keeps(r, min(w.due, w.earliestMark(name.Device), w.failed.from(r)), points.To) < points.To
 	})
 }
 
@@ -128,6 +128,9 @@ func (w *watch) unstored() (from int64, devices map[series.Device]int64) {
 		for device, spans := range marks {
 			note(device, spans)
 		}
+	}
+	for device, spans := range w.failed.eachHeld {
+		note(device, spans)
 	}
 	for _, g := range w.given {
 		note(g.Device, g.Spans)

@@ -178,7 +178,7 @@ func (s *State) succeed(w, former *watch) {
 
 // isMarked keeps a device's series in the index, since their names lead to their results.
 func (s *State) isMarked(d *device) bool {
-	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.earliestMark(d.key) < math.MaxInt64 })
+	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.earliestMark(d.key) < math.MaxInt64 || w.failed.spans[d.key] != nil })
 }
 
 func (w *watch) earliestMark(device string) int64 {

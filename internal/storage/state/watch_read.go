@@ -15,7 +15,7 @@ type WatchSummary struct {
 	Round        uint64
 	Due, Horizon int64
 	// Of devices.
-	Fresh, Taken, Backlog, Open, Ended, Given int
+	Fresh, Taken, Backlog, Open, Ended, Given, Failed int
 	// LeftOut counts the final windows of all devices that have no results, or the times at which episodes lack a start or an end.
 	LeftOut int
 }
@@ -28,7 +28,7 @@ func (s *State) Watches() (all []WatchSummary) {
 		sum := WatchSummary{
 			Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon,
 			Fresh: len(w.fresh), Taken: len(w.taken), Backlog: len(w.backlog) + len(w.unchecked),
-			Ended: len(w.ended), Given: len(w.given) + len(w.restored),
+			Ended: len(w.ended), Given: len(w.given) + len(w.restored), Failed: len(w.failed.spans),
 		}
 		for _, spans := range w.leftOut {
 			for _, span := range spans {

@@ -22,6 +22,7 @@ func (w *watch) keepOnly(isOwn func(device string) bool) {
 	for _, marks := range [...]rule.Marks{w.fresh, w.taken, w.backlog, w.unchecked, w.restored, w.leftOut} {
 		maps.DeleteFunc(marks, func(device string, _ []rule.Span) bool { return !isOwn(device) })
 	}
+	w.failed.keepOnly(isOwn)
 	maps.DeleteFunc(w.holdings, func(device string, _ rule.Holding) bool { return !isOwn(device) })
 }
 
