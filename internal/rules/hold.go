@@ -105,14 +105,15 @@ func newHold(name string, from int64, devices map[series.Device]int64) rule.Hold
 // unstoredSurvey has what each group's rules have yet to feed to others.
 type unstoredSurvey struct {
 	catalog *catalog
+	version uint64 // of the topology, so that a change of retention waits for all points that came before it
 	began   time.Duration
 	holds   []rule.Hold
 }
 
 // surveyUnstored takes a group that does not answer to have stored nothing.
 func (s *Service) surveyUnstored(ctx context.Context, c *catalog) []rule.Hold {
-	survey := &unstoredSurvey{catalog: c, began: s.Runtime.Now()}
-	if last := s.unstored.Load(); last != nil && last.catalog == c && survey.began < last.began+surveyLife {
+	survey := &unstoredSurvey{catalog: c, version: s.Control.Topology().Version, began: s.Runtime.Now()}
+	if last := s.unstored.Load(); last != nil && last.catalog == c && last.version == survey.version && survey.began < last.began+surveyLife {
 		return last.holds
 	}
 	var (

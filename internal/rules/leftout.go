@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -50,7 +51,8 @@ func (r *round) leaveOutFinal(ctx context.Context, results []result) error {
 	}); err != nil {
 		return err
 	}
-	// A window with no point left may have had none. But the rule cannot have seen those after the last that it has stored.
+	// A window with no point left may have had none. But the rule cannot have seen those after the last that it has stored. The first and
+	// the last of them are enough to tell the next rule, and a restore or a rename may yet bring the others.
 	lasts, err := r.nearest(ctx, access.Unlimited, ends, chart.Last)
 	if err != nil {
 		return err
@@ -59,9 +61,15 @@ func (r *round) leaveOutFinal(ctx context.Context, results []result) error {
 		if lasts[i] != nil {
 			from[i] = max(from[i], rule.Shift(lasts[i].T, r.spec.Every))
 		}
-		if last := rule.Shift(end.t, -r.spec.Every); from[i] <= last {
-			lost = append(lost, retention.Lost{Series: end.series, Spans: retention.Spans{{First: from[i], Last: last}}})
+		last := rule.Shift(end.t, -r.spec.Every)
+		if from[i] > last {
+			continue
 		}
+		spans := retention.Spans{{First: last, Last: last}}
+		if from[i] > math.MinInt64 {
+			spans = spans.Union(retention.Spans{{First: from[i], Last: from[i]}})
+		}
+		lost = append(lost, retention.Lost{Series: end.series, Spans: spans})
 	}
 	return r.lose(ctx, lost)
 }

@@ -149,8 +149,8 @@ func (s *State) addHistory(w *watch, d *device, horizon int64) {
 			all.To = horizon
 		}
 		if w.spec.IsCurrent() && w.spec.Every > 0 {
-			for _, lost := range s.lostAtMost(r) { // the rule may have left out its last windows
-				w.backlog.Add(d.key, rule.Including(lost.Last, lost.Last).Meet(rule.Span{From: math.MinInt64, To: horizon}))
+			for _, lost := range s.lostAtMost(r) { // the rule may have left out its last window
+				all = all.Join(rule.Including(lost.Last, lost.Last))
 			}
 		}
 		w.backlog.Add(d.key, all.Meet(rule.Span{From: math.MinInt64, To: horizon}))
