@@ -30,3 +30,10 @@ mutant coverage-members sampling/fold/coverage.go 'max(1, c.members[group])' 'mi
 mutant influxql-both-kinds query/plan/kinds.go 'if q.Sel.Over != nil {' 'if true {' ./internal/e2e -run AWordMarksAnOutage
 mutant export-rows api/arrowio/export.go 'if s == e.series && as' 'if len(e.t) == 0 && s == e.series && as' ./internal/e2e -run KeepsItsBytes
 mutant table-marks api/flat/marks.go 'm.writeLatest(!m.begun)' 'm.writeLatest(false)' ./internal/e2e -run CutShortIsNotImported
+mutant screen-one-side rules/screen.go 's.lacking&s.needed != 0;' 's.lacking != 0;' ./internal/sim/promises -run GoesByOneSideOfAnOr
+
+# Text never passes for numbers.
+mutant twins-of-text gateway/fold_devices.go 'f.q.scope.Start, series.NumbersAndText' 'f.q.scope.Start, series.OnlyNumbers' ./internal/gateway -run TwinsCoversText
+mutant twins-of-coverage sampling/fold/spec.go ' || p.HasCoverage()' '' ./internal/gateway -run TwinsCoversText
+mutant spared-numbers gateway/kinds.go ', Spared: true}' '}' ./internal/e2e -run ExpiryGivesADeadSensorNoCoverage
+mutant text-ties gateway/fold_ties.go '!f.plan.Apart && f.series > f.price.Groups' 'false' ./internal/e2e -run GreatestStringWinsATie
