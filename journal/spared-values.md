@@ -49,7 +49,7 @@ Two histories that leave the same state must get the same answer, so that state 
 | Take the last values as if they had always held | It is a guess, and gives a value where there was none |
 
 As built, the error in the kept time goes one way. A result holds only if no input has a later expired point than the result's own, and then all that it rests on is known.
-So a value may be missing, but none is wrong. `TestAFormulaHoldsNoValueThatNeedsTwoExpiredPointsOfAnInput` has two devices that leave the same state, and had different answers.
+So a value may be missing, but none is wrong. Two devices could leave the same state, and have had different answers. That ended when [the definition changed](derived-values.md).
 
 **Expired time is not exact,** and cannot be, as its exact states are its points. A value shows from its own time on, with nothing before it.
 If two texts or markers followed a number, only the later one is left to end it, so the number seems to hold between them.

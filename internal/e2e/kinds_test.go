@@ -102,3 +102,11 @@ func TestExpiryGivesADeadSensorNoCoverage(t *testing.T) {
 	const request = `{"series": ["a", "b"], "start": "now-1d", "end": "now", "interpolate": "previous", "functions": ["coverage"]}`
 	s.wantText(s.answerTo("/api/v1/aggregate", request), `"series":[]`)
 }
+
+// The pages of a report are joined into one stream, and only some of them may have text.
+func TestArrowHasColumnsForTheTextThatIsAskedFor(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.write("m p=1.5 1")
+	s.wantText(s.shardline("aggregate", "p", "--functions", "last", "--type", "all", "-f", "arrow"), "last_text")
+}

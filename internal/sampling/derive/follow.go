@@ -53,34 +53,50 @@ func (s *Stream) followHeld(rows, points []int64, values, truth []float64) {
 		formula.Fill(values[from:from+n], math.NaN())
 		from += n
 	}
-	out, hold, n := &s.Held, s.program.Hold, 0
-	out.resize(len(rows))
-	first, last, held := out.First, out.Last[:len(out.First)], out.V[:len(out.First)]
-	value, since, until := s.follower.value, s.follower.since, s.follower.until
+	f, hold := &s.follower, s.program.Hold
 	if hold == 0 {
-		points = nil
+		f.addChanges(&s.Held, rows, values)
+		return
+	}
+	if len(points) > 0 && points[0]-1 <= f.until && holdsOn(points, rows[len(rows)-1], hold) {
+		f.addChanges(&s.Held, rows, values)
+		f.until = HeldUntil(points[len(points)-1], hold)
+		return
 	}
 	for i, at := range rows {
-		if x := values[i]; x != value || at-1 > until {
-			if end := min(at-1, until); since <= end && !math.IsNaN(value) {
-				first[n], last[n], held[n] = since, end, value
-				n++
-			}
-			value, since = x, at
+		if values[i] != f.value || at-1 > f.until {
+			f.end(&s.Held, at-1)
+			f.value, f.since = values[i], at
 		}
 		if len(points) > 0 && points[0] == at {
-			points, until = points[1:], HeldUntil(at, hold)
+			points, f.until = points[1:], HeldUntil(at, hold)
 		}
 	}
-	out.resize(n)
-	s.follower.value, s.follower.since, s.follower.until = value, since, until
 }
 
-// endHeld adds the value that holds after the last row.
-func (s *Stream) endHeld() {
-	f := &s.follower
-	if end := min(s.last, f.until); f.since <= end && !math.IsNaN(f.value) {
-		s.Held.add(f.since, end, f.value)
+// addChanges is followHeld for rows among which the Hold does not run out.
+func (f *follower) addChanges(out *Held, rows []int64, values []float64) {
+	out.resize(len(rows))
+	first, last, held := out.First, out.Last[:len(out.First)], out.V[:len(out.First)]
+	value, since, n := f.value, f.since, 0
+	for i, x := range values[:len(rows)] {
+		if x == value {
+			continue
+		}
+		if since < rows[i] && !math.IsNaN(value) {
+			first[n], last[n], held[n] = since, rows[i]-1, value
+			n++
+		}
+		value, since = x, rows[i]
+	}
+	out.resize(n)
+	f.value, f.since = value, since
+}
+
+// end adds the latest value, which holds up to a time at most.
+func (f *follower) end(out *Held, last int64) {
+	if last = min(last, f.until); f.since <= last && !math.IsNaN(f.value) {
+		out.add(f.since, last, f.value)
 	}
 }
 

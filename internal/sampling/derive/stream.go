@@ -74,7 +74,7 @@ func (s *Stream) Next() bool {
 		if s.done = true; !s.follows {
 			s.holder.end(&s.Held, s.last)
 		} else if p.Holds {
-			s.endHeld()
+			s.follower.end(&s.Held, s.last)
 		}
 		return len(s.Held.V) > 0
 	}
