@@ -50,6 +50,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [long-plans](long-plans.md) | Bill a chart by its pieces, and let small pieces send their hulls |
 | [planning-again](planning-again.md) | A seal or a move costs a chart only the series that it overtakes |
 | [held-values](held-values.md) | A field's other kind ends its value, and a stored hold limits it |
+| [derived-values](derived-values.md) | A derived value depends only on the values that hold, and the snapshot's version decides |
 
 ## Storage
 
