@@ -137,6 +137,7 @@ func (s *Service) admit(ctx context.Context, c *catalog, caller *access.Caller, 
 func (s *Service) succeed(old *program, r rule.Rule, caller *access.Caller) (_ rule.Rule, change string) {
 	r.Owner, r.Revocation, r.Changed = grantOf(caller), caller.Revocation, s.Runtime.Wall().UnixNano()
 	r.Wrote, r.Episodes = claims(old), episodeClaim(old)
+	r.Adopted = old == nil && s.Control.Topology().Has(cluster.Version8) || old != nil && old.Adopted
 	if old == nil || old.Deleted {
 		return r, "created"
 	}

@@ -112,6 +112,9 @@ func (g *group) task(sum *state.WatchSummary) *task {
 func (g *group) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if g.Group == 0 {
+		g.Runtime.Go(func() { g.noteAdoptions(ctx) })
+	}
 	for ctx.Err() == nil {
 		if term, err := g.Term(); err != nil || term != g.term {
 			return

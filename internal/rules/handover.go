@@ -73,7 +73,7 @@ func (r *round) sendGiven(ctx context.Context, homes cluster.Homes, given []rule
 	_ = sched.Each(r.Runtime, len(groups), surveyWidth, func(i int) error {
 		req := &handOverRequest{Group: groups[i], Rule: r.Name, Devices: byGroup[groups[i]]}
 		if slices.ContainsFunc(req.Devices, func(g rule.Given) bool { return g.Stored }) { // a rule that begins anew would drop them
-			req.ID = r.spec.ID
+			req.ID, req.Adopt = r.spec.ID, !r.Adopted
 		}
 		_, err := route.Call(ctx, r.Control.Router(), req.Group, handOverMethod, req)
 		isLogged[i] = err == nil
@@ -97,6 +97,11 @@ func (s *Service) serveHandOver(ctx context.Context, req *handOverRequest) (*rpc
 	homes := s.Control.Topology().Homes()
 	if slices.ContainsFunc(req.Devices, func(g rule.Given) bool { return homes.Of(g.Device) != req.Group }) {
 		return nil, cluster.Errorf(cluster.BadRequest, "the devices have moved on")
+	}
+	if req.Adopt {
+		if err := s.adoptResults(ctx, w, req); err != nil {
+			return nil, err
+		}
 	}
 	if g := s.group(req.Group); g != nil && slices.ContainsFunc(req.Devices, func(g rule.Given) bool { return !g.Stored }) {
 		g.tookOver.Store(int64(s.Runtime.Now()))

@@ -39,6 +39,7 @@ type handOverRequest struct {
 	Rule    string
 	Devices []rule.Given
 	ID      uint64 // as in state.HandOver
+	Adopt   bool   // the rule is not yet Adopted
 }
 
 // The rest need cluster.Version8.

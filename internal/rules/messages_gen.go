@@ -73,8 +73,8 @@ func (z feeder) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *handOverRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendString(o, z.Rule)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
@@ -86,6 +86,7 @@ func (z *handOverRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.ID)
+	o = msgp.AppendBool(o, z.Adopt)
 	return
 }
 
@@ -147,6 +148,14 @@ func (z *handOverRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Adopt, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -165,7 +174,7 @@ func (z *handOverRequest) Msgsize() (s int) {
 	for za0001 := range z.Devices {
 		s += z.Devices[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -40,3 +40,4 @@ mutant rules-recall rules/episodes.go 'open[i].From = last.T' '_ = last' ./inter
 mutant rules-former-fields rules/final.go 'withText(r.formerFields())' 'withText(nil)' ./internal/sim/promises -run TestEpisodesStayFinalWhen
 mutant rules-other-windows rules/statistics.go 'r.horizon < r.Changed' 'false' ./internal/sim/promises -run TestOtherWindowsTakeThePlace
 mutant rules-version7 storage/state/watch.go '(w.spec.IsCurrent() || s.owns(r.device))' 'true' ./internal/storage/state -run TestAWatchOfVersion7
+mutant rules-adopt rules/handover.go 'if req.Adopt {' 'if false {' ./internal/sim/promises -run TestAnUpgradeKeepsTheStatistics

@@ -32,6 +32,8 @@ type Rule struct {
 	// cluster.Version8, and an owner who is no admin.
 	Stopped int64 `json:"stopped,omitempty"`
 	Lapsed  bool  `json:"lapsed,omitempty"`
+	// Adopted says that any results of its name whose points are lost have a record of that. It needs cluster.Version8.
+	Adopted bool `json:"adopted,omitempty"`
 	// A rule that is Deleted stays in the registry, to close its alerts and to keep its claims to its results.
 	Deleted bool `json:"deleted,omitempty"`
 	// The claims are of all definitions that the name has had.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -52,6 +53,13 @@ func TestAChainThatComesAfterExpiryStoresNoPartialWindow(t *testing.T) {
 			r.applyRules(chainRules)
 			r.settlesAt("a_sum", sumsAt(shortWindow, 15, 36))
 			r.Must(r.hasPoints("a_sum_sum", sumsAt(longWindow, 24, 36))())
+			r.surely(func(ctx context.Context, n *node.Node) error {
+				all, err := n.Rules.List(ctx)
+				if want := []int{0, 1, int(seed % 2)}; err == nil && !slices.Equal([]int{all[0].LeftOut, all[1].LeftOut, all[2].LeftOut}, want) {
+					r.World.Failf("the rules are %+v, and should have left out %v", all, want)
+				}
+				return err
+			})
 		})
 	})
 }
@@ -62,7 +70,9 @@ func TestStatisticsWaitForTheNextRuleOfTheirChain(t *testing.T) {
 		r.putHours(24, 36)
 		r.applyRules(chainRules)
 		r.settlesAt("a_sum_sum", sumsAt(longWindow, 24, 36))
-		r.stopRule("short")
+		first, _, _ := strings.Cut(chainRules, "  - {name: long")
+		r.applyRulesAs(access.Grant{Name: "gone", Admin: true, Expires: sim.Epoch}, first)
+		r.Sleep(5 * time.Second)
 		r.putHours(0, 24)
 		r.enforce([]cluster.RetentionRule{{Selector: `{_measurement=~"plant|short"}`, KeepNanos: int64(time.Minute)}})
 		r.Sleep(20 * time.Second)
@@ -70,21 +80,6 @@ func TestStatisticsWaitForTheNextRuleOfTheirChain(t *testing.T) {
 		r.settlesAt("a_sum_sum", sumsAt(longWindow, 0, 36))
 		r.Await(time.Minute, r.hasPoints(`{__name__=~"a|a_sum"}`, nil))
 	})
-}
-
-// stopRule gives one of chainRules to a token that then expires.
-func (r *rig) stopRule(name string) {
-	caller, err := (&access.Grant{Name: "owner", Admin: true, Expires: time.Unix(0, r.wall()).Add(10 * time.Second)}).Caller()
-	r.Must(err)
-	for line := range strings.Lines(chainRules) {
-		if strings.Contains(line, "name: "+name) {
-			r.surely(func(ctx context.Context, n *node.Node) error {
-				_, err := n.Rules.Apply(access.With(ctx, caller), &rule.Application{File: "rules:\n" + line})
-				return err
-			})
-		}
-	}
-	r.Sleep(15 * time.Second)
 }
 
 func TestAnEpisodeKeepsItsStartWhenThatHasExpired(t *testing.T) {
@@ -145,5 +140,43 @@ func TestARestoredStatisticGoesIfItsPointsStayOut(t *testing.T) {
 		r.settlesAt("a_sum", nil)
 		r.expect(true, backups.Request{Action: backups.Restore, Selectors: []string{`{turbine="P0"}`}, End: chart.BoundOf(fmt.Sprint(modelHour(4)))})
 		r.settlesAt("a_sum", map[int64]float64{modelHour(0): 3})
+	})
+}
+
+// P1 has only statistics left, and so have P0's first hours. Nothing says why, as in a cluster that 0.7.0 has restored.
+func TestAnUpgradeKeepsTheStatisticsThatHaveNoPoints(t *testing.T) {
+	t.Parallel()
+	old := func(*sim.World) shape { return shape{nodes: 3, groups: 3, windows: 1, release: cluster.Version7} }
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, old, func(r *rig) {
+			r.putHours(7, 12)
+			r.applyRules(chainRules)
+			var b batch.Builder
+			for turbine := range 2 {
+				b.AddColumn(plant("short", turbine), "a_sum", []int64{modelHour(0), modelHour(3)}, []float64{3, 3}, 0)
+			}
+			r.Must(r.writeBuilt(&b))
+			sums := sumsAt(shortWindow, 0, 12)
+			sums[modelHour(6)] = 2
+			r.settlesAt(sumsOf(0), sums)
+
+			pause := func() {
+				r.surely(func(ctx context.Context, n *node.Node) error { return n.Rules.Delete(ctx, "short") })
+			}
+			if seed%2 == 0 {
+				pause()
+			}
+			r.roll(r.Machines, cluster.NewestVersion)
+			r.requireVersion(cluster.NewestVersion)
+			r.applyRules(chainRules)
+			r.putHours(6, 7)
+			r.settlesAt(sumsOf(0), sumsAt(shortWindow, 0, 12))
+
+			pause()
+			r.deleteAll(chart.Deletion{Selectors: []string{"a"}, Start: modelHour(9), End: modelHour(12)})
+			r.applyRules(chainRules)
+			r.settlesAt(sumsOf(0), sumsAt(shortWindow, 0, 9))
+			r.Must(r.hasPoints(sumsOf(1), sumsAt(shortWindow, 0, 6))())
+		})
 	})
 }

@@ -117,6 +117,20 @@ func (s *State) WatchedNames(name string, key series.Device) []string {
 	return nil
 }
 
+// WatchedExtent returns a span that has all points which a rule reads on a device.
+func (s *State) WatchedExtent(name string, key series.Device) (all rule.Span) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if w, d := s.watches.named(name), s.index.devices[key]; w != nil && d != nil {
+		for _, r := range d.series {
+			if w.reads(r) {
+				all = all.Join(s.extent(r))
+			}
+		}
+	}
+	return all
+}
+
 func (w *watch) namesOn(d *device) (names []string) {
 	for _, r := range d.series {
 		if !series.IsStale(r.name) && w.reads(r) {
