@@ -13,9 +13,9 @@ mutant spared-doubt storage/home/expire.go 'entry.Dead, entry.Checked = dead.key
 mutant spared-marker storage/state/spared_orphans.go '!series.IsStale(r.name) && (r.mayShow' '(r.mayShow' ./internal/sim/promises -run BesideMarkers
 mutant spared-upgrade storage/state/spared.go 's.mayStoreExpired(r, math.MinInt64)' 'false' ./internal/sim/promises -run AnUpgradeSpares
 mutant spared-transfer storage/home/transfer_copy.go 'Values: p.page.Spared' 'Values: nil' ./internal/sim/promises -run 'ChangesNoHeldValue/transfers'
-mutant spared-refused storage/home/transfer_copy.go 'Values: refused' 'Values: refused[:0]' ./internal/sim/promises -run ATakerSpares
+mutant spared-refused storage/state/write.go 'w.Carries && len(sv.receipt.TooOld) > 0' 'false' ./internal/sim/promises -run ATakerSpares
 mutant spared-restore backup/step.go 'len(p.spared) > 0' 'false' ./internal/sim/promises -run ARestoreBringsSpared
 mutant spared-standby backup/spared.go 'Mirror: true' 'Mirror: false' ./internal/sim/promises -run AStandbyHoldsTheValues
 mutant spared-standby-due backup/spared.go 'err != nil || clock == 0' 'true' ./internal/sim/promises -run AStandbySparesWhatFellDue
-mutant spared-rename-due storage/leaders/spared.go 'Mirror: true, Clock: pick.Clock' 'Mirror: true' ./internal/sim/promises -run ARenameLeavesNoDue
+mutant spared-rename-due storage/leaders/rename.go 'Mirror: true, Clock: pick.Clock' 'Mirror: true' ./internal/sim/promises -run ARenameLeavesNoDue
 mutant spared-look-up api/lookup.go 'params.Get("held")' 'params.Get("kept")' ./internal/e2e -run LookUpsForHeldValues

@@ -20,16 +20,15 @@ type losing struct {
 	hidden unexpiring // the model's points that the cluster no longer shows
 	lost   unexpiring // those, and the ones that were erased afterwards
 	// Up to this time a field's expired points may be gone for good, so that none holds.
-	doubted  map[series.Series]int64
-	spans    map[series.Series]retention.Spans // at the last check
-	rough    bool                              // slices may have been out of reach, so spans may go by the bounds of runs
-	restored map[series.Series]bool            // likewise for these fields, as a restore tells of their runs before it reads them
+	doubted map[series.Series]int64
+	spans   map[series.Series]retention.Spans // at the last check
+	rough   bool                              // slices may have been out of reach, so spans may go by the bounds of runs
 }
 
 func newLosing(r *rig) *losing {
 	return &losing{
 		sparing: newSparing(r), hidden: unexpiring{}, lost: unexpiring{},
-		doubted: map[series.Series]int64{}, spans: map[series.Series]retention.Spans{}, restored: map[series.Series]bool{},
+		doubted: map[series.Series]int64{}, spans: map[series.Series]retention.Spans{},
 	}
 }
 
@@ -148,7 +147,7 @@ func (l *losing) judgeSpans(of series.Series, spans retention.Spans) error {
 		}
 	}
 	for _, span := range spans {
-		if !l.rough && !l.restored[of.Numbers()] && (l.lost[of][span.First] == "" || l.lost[of][span.Last] == "") {
+		if !l.rough && (l.lost[of][span.First] == "" || l.lost[of][span.Last] == "") {
 			return fmt.Errorf("%v does not begin and end at lost points", slotsOf(span.First, span.Last))
 		}
 	}

@@ -173,7 +173,6 @@ func (l *losing) undoADelete() {
 			l.hidden[of] = hidden[of]
 		}
 	}
-	l.restored[field] = true
 	l.Counts["restores"]++
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -239,5 +240,67 @@ func TestASparedValueBesideMarkersReplacementsAndScopes(t *testing.T) {
 			replace(spareSlot(1))
 			require("flag", resumed)
 		})
+	})
+}
+
+// The first rule was a slip. The history is loaded again, and the second rule's cut-off lies between its two points.
+func TestALongerRuleSparesTheLastPointBeforeItsCutOff(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, spareShape, func(r *rig) {
+			s := newSparing(r)
+			s.flagBesidePower(1, 12)
+			s.setRule("flag", 20)
+			s.setRule("flag", 0)
+			s.flagBesidePower(1, 12)
+			s.expired["flag"] = 0
+			s.setRule("flag", 6)
+			s.check()
+			r.Sleep(time.Minute)
+			s.check()
+		})
+	})
+}
+
+func TestAPreviewCountsTheSparedValuesInItsRange(t *testing.T) {
+	t.Parallel()
+	onThreeNodes(t, func(r *rig) {
+		s := newSparing(r)
+		for d := range 5 {
+			s.store(reading{fieldOf(d, "flag"), spareSlot(d), "1"}, reading{fieldOf(d, "flag").Stale(), spareSlot(6), "0"}, reading{fieldOf(d, "power"), spareSlot(20), "1"})
+		}
+		s.setRule("flag", 10)
+		for range 2 { // the second time, they come from the log
+			got, err := r.deleteVia(r.Any(), chart.Deletion{Selectors: []string{anySeries}, Start: spareSlot(2), End: spareSlot(10), DryRun: true})
+			if r.Must(err); got.Spared != 3 || got.Points != 0 {
+				r.World.Failf("the preview is %+v, want 3 spared values", got)
+			}
+			r.sealVia(r.Any())
+			r.Sleep(time.Minute)
+		}
+	})
+}
+
+// A rename has moved the device's last point, and has yet to come to its flag.
+func TestADeadDeviceKeepsItsValuesUntilARenameEnds(t *testing.T) {
+	t.Parallel()
+	onThreeNodes(t, func(r *rig) {
+		s := newSparing(r)
+		record := func(ended bool) {
+			r.surely(func(ctx context.Context, n *node.Node) error {
+				_, err := n.ChangeRename(ctx, admin.RenameChange{Command: "rename", Ended: ended})
+				return err
+			})
+		}
+		s.flagBesidePower(1)
+		s.setRule("flag", 10)
+		record(false)
+		_, err := r.deleteVia(r.Any(), chart.Deletion{Selectors: []string{"power"}})
+		r.Must(err)
+		delete(s.model, fieldOf(0, "power"))
+		r.Sleep(3 * time.Minute)
+		r.Must(s.differs())
+		record(true)
+		s.check()
 	})
 }

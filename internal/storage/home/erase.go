@@ -128,7 +128,7 @@ func (e *erasure) batch(ctx context.Context) error {
 	for known := (knownRanks{}); ; {
 		err := e.tryBatch(ctx, known)
 		if unrecorded, ok := errors.AsType[unrecordedError](err); ok {
-			e.recorded = e.recordExpired(ctx, unrecorded.spans)
+			e.recorded = e.recordExpired(ctx, unrecorded.spans, 0)
 			continue
 		}
 		if err == nil {
@@ -175,7 +175,7 @@ func (e *erasure) checkRecorded(entry *state.Delete, views []View) error {
 		for i := range views {
 			spans[i] = state.Replaced{Series: views[i].Series, First: entry.First, Last: entry.Last}
 		}
-		if e.recorded, e.recordedTo = entry.Checked, entry.Next; len(e.state.ExpiredIn(spans)) > 0 {
+		if e.recorded, e.recordedTo = entry.Checked, entry.Next; len(e.state.ExpiredIn(spans, 0)) > 0 {
 			return unrecordedError{spans}
 		}
 	}

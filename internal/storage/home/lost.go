@@ -114,14 +114,14 @@ func (r *replica) addSpans(ctx context.Context, entry *state.Spare) error {
 	return err
 }
 
-// recordExpired comes before a user's erasure of some spans, and returns its state.Delete.Recorded. The entry can tell only
-// the bounds of the expired points that it takes, and falls back on those if this fails.
-func (r *replica) recordExpired(ctx context.Context, spans []state.Replaced) (recorded uint64) {
+// recordExpired comes before an erasure of some spans, and returns its state.Delete.Recorded. The entry can tell only the
+// bounds of the expired points that it takes, and falls back on those if this fails. clock is that of state.Bestow.
+func (r *replica) recordExpired(ctx context.Context, spans []state.Replaced, clock int64) (recorded uint64) {
 	if !r.keepsLosses() {
 		return 0
 	}
 	index := r.state.Stats().Applied
-	losses := r.state.ExpiredIn(spans)
+	losses := r.state.ExpiredIn(spans, clock)
 	if len(losses) == 0 {
 		return index
 	}

@@ -51,7 +51,7 @@ func (s *Service) serveReplace(ctx context.Context, req *ReplaceRequest) (*Repla
 		if err != nil {
 			return err
 		}
-		recorded := r.recordExpired(ctx, req.Spans)
+		recorded := r.recordExpired(ctx, req.Spans, 0)
 		if len(unsealed) > 0 { // it would make a seal stale
 			if err := r.sealer.turn.Acquire(ctx, s.Runtime); err != nil {
 				return err

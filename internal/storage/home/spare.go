@@ -161,7 +161,7 @@ func (s *Service) serveBestow(ctx context.Context, req *leaders.BestowRequest) (
 	entry, began := req.Entry, r.state.Stats().Applied
 	var spans []state.Replaced
 	for _, v := range entry.Values {
-		spans = append(spans, state.Replaced{Series: v.Series})
+		spans = append(spans, state.Replaced{Series: v.Series, First: math.MinInt64, Last: math.MaxInt64})
 	}
 	for _, lost := range entry.Lost {
 		if !lost.Spans.Sound() || !lost.Undeleted.Sound() {
@@ -177,6 +177,9 @@ func (s *Service) serveBestow(ctx context.Context, req *leaders.BestowRequest) (
 	header := &WriteHeader{Group: req.Group, By: entry.By, Modulus: req.Modulus, Generation: req.Generation}
 	if entry.Checked, err = r.checkHome(ctx, header, partOfDevices(spans)); err != nil {
 		return nil, err
+	}
+	if entry.Mirror && entry.By == (state.Writer{}) {
+		entry.Recorded = r.recordExpired(ctx, spans[:len(entry.Values)], entry.Clock)
 	}
 	return &rpc.Empty{}, r.bestowFinally(ctx, &entry, began)
 }

@@ -188,6 +188,7 @@ func (p *pageCopy) flush(ctx context.Context) error {
 	return p.persist(ctx, func(ctx context.Context) error {
 		id := state.WriteID{High: p.svc.Runtime.Rand(), Low: p.svc.Runtime.Rand()}
 		header := &WriteHeader{Group: p.group, ID: id, Points: part.Points, By: state.CopyWriter(p.index), Generation: math.MaxUint64}
+		sparesTooOld := p.keepsLosses() // the write itself then does
 		receipt, err := p.svc.writeAsLeader(ctx, header, part.Data)
 		if err != nil {
 			return err
@@ -195,10 +196,10 @@ func (p *pageCopy) flush(ctx context.Context) error {
 		if o := receipt.Outcome; len(o.Conflicts)+len(o.NoRoom) > 0 {
 			return fmt.Errorf("of the points for group %d, %d found no room in its index, and %d conflict", p.group, len(o.NoRoom), len(o.Conflicts))
 		}
-		if err := p.checkExpired(ctx, part.Data, receipt.Outcome.TooOld); err != nil {
+		if err := p.checkExpired(ctx, part.Data, receipt.Outcome.TooOld); err != nil || sparesTooOld {
 			return err
 		}
-		refused, err := state.LeftOut(part.Data, receipt.Outcome.TooOld) // which the write itself spares from cluster.Version8 on
+		refused, err := state.LeftOut(part.Data, receipt.Outcome.TooOld)
 		if err != nil {
 			return err
 		}

@@ -170,17 +170,17 @@ func (s *State) LostAtMost(name series.Series) retention.Spans {
 	return s.lostUnindexed(name, s.Applied).Spans
 }
 
-// recordErased comes before an entry erases [first, last] for a user. The expired points there were lost first. The leader has
-// recorded those that had expired by an index, unless that is zero.
-func (s *State) recordErased(r *record, first, last int64, recorded uint64) {
-	from := max(first, s.purgeFrom(r))
-	if from >= r.keepFrom || !s.keepsLosses() || s.following() { // a standby's backups say what it has lost
+// recordErased comes before an entry erases [first, last]. The points there that have expired, or are before the time due, were
+// lost first. The leader has recorded those of an index, unless that is zero.
+func (s *State) recordErased(r *record, first, last int64, recorded uint64, due int64) {
+	from, before := max(first, s.purgeFrom(r)), max(r.keepFrom, due)
+	if from >= before || !s.keepsLosses() || s.following() { // a standby's backups say what it has lost
 		return
 	}
-	if recorded != 0 && s.readable(recorded, recorded+1) && !s.overlapsAdded(r, from, r.keepFrom-1, recorded) {
-		from = max(from, s.cutoffsAt(recorded).of(r))
+	if recorded != 0 && s.readable(recorded, recorded+1) && !s.mayHaveGained(Replaced{r.series(), from, before - 1}, recorded) {
+		from = max(from, due, s.cutoffsAt(recorded).of(r))
 	}
-	s.setLost(r, united(s.lostNow(r), retention.Lost{Spans: s.storedBounds(r, from, min(last, r.keepFrom-1)).Spans}))
+	s.setLost(r, united(s.lostNow(r), retention.Lost{Spans: s.storedBounds(r, from, min(last, before-1)).Spans}))
 }
 
 // recordUnread comes before a series gives up its expired points, although the leader has not read them. From some time on
@@ -188,6 +188,9 @@ func (s *State) recordErased(r *record, first, last int64, recorded uint64) {
 func (s *State) recordUnread(r *record, fewFrom int64) {
 	if from := s.purgeFrom(r); from < r.keepFrom && s.keepsLosses() && !s.following() {
 		stored := s.storedBounds(r, from, r.keepFrom-1)
+		if !s.isHomeOf(r.device) { // shelved slices seem to have its points for as long as it is in the index
+			fewFrom = math.MinInt64
+		}
 		stored.Spans = stored.Spans.Without(fewFrom, math.MaxInt64)
 		s.setLost(r, united(s.lostNow(r), stored))
 	}

@@ -152,15 +152,19 @@ func (s *State) AtHome(names []series.Series) []series.Series {
 	return slices.DeleteFunc(slices.Clone(names), func(name series.Series) bool { return !s.isHomeOf(&device{key: name.Device}) })
 }
 
-// ExpiredIn returns a Loss for each span that may have expired points which are in no record yet.
-func (s *State) ExpiredIn(spans []Replaced) (all []Loss) {
+// ExpiredIn returns a Loss for each span that may have points which are in no record yet, and have expired, or will have by a
+// clock that is not zero.
+func (s *State) ExpiredIn(spans []Replaced, clock int64) (all []Loss) {
 	for some := range slices.Chunk(spans, seriesPerPause) {
 		s.mu.RLock()
-		for i := 0; i < len(some) && s.keepsLosses(); i++ {
-			if r := s.index.find(some[i].Series); r != nil && some[i].First < r.keepFrom {
-				if first, last := max(some[i].First, s.purgeFrom(r)), min(some[i].Last, r.keepFrom-1); s.mayStoreNow(r, first, last) {
-					all = append(all, Loss{s.lostNow(r), r.id, retention.Spans{{First: first, Last: last}}})
-				}
+		for _, span := range some {
+			r := s.index.find(span.Series)
+			if r == nil {
+				continue
+			}
+			before := max(r.keepFrom, s.dueBefore(r, clock))
+			if first, last := max(span.First, s.purgeFrom(r)), min(span.Last, before-1); first < before && s.mayStoreNow(r, first, last) {
+				all = append(all, Loss{s.lostNow(r), r.id, retention.Spans{{First: first, Last: last}}})
 			}
 		}
 		s.mu.RUnlock()

@@ -17,6 +17,9 @@ func (s *State) MayHaveUnrecordedLosses() bool {
 }
 
 func (s *State) lostUnrecorded(r *record) retention.Lost {
+	if r.leaving() && !s.isHomeOf(r.device) { // it has been given away, and has yet to leave the index
+		return retention.Lost{Series: r.series()}
+	}
 	cutoff := r.keepFrom
 	if s.LastReopen != 0 && s.ReopenedTo > cutoff {
 		// The group knows only that some series' cut-off has gone back. This one's was not past a point that it has kept.

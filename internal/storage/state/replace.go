@@ -93,7 +93,7 @@ func (s *State) eraseSpans(spans []Replaced, recorded uint64, spares bool) {
 				eraser.spares = spares
 			}
 			s.markErasure(r, span.First, span.Last)
-			s.recordErased(r, span.First, span.Last, recorded)
+			s.recordErased(r, span.First, span.Last, recorded, math.MinInt64)
 			eraser.erase(r)
 		}
 	}

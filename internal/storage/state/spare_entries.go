@@ -39,6 +39,8 @@ type Bestow struct {
 	Clock  int64
 	// Lost adds to the series' records of lost spans, or with Mirror replaces them. It needs a KeepLosses.
 	Lost []retention.Lost
+	// Recorded is as in Delete, for the points that a Mirror gives up.
+	Recorded uint64
 }
 
 func (*Spare) kind() byte  { return kindSpare }

@@ -220,7 +220,7 @@ func (s *State) bestow(e *Bestow) {
 		if e.Mirror {
 			s.noteUntold(r)
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
-			purgeFrom = s.giveUpExpired(r, given.Value, s.dueBefore(r, e.Clock))
+			purgeFrom = s.giveUpExpired(r, given.Value, e)
 		}
 		s.setSparing(r, given.Value, purgeFrom)
 		if s.doubtValues(r); given.Value.Has && s.keepsLosses() && !e.Mirror && !series.IsStale(r.name) {
@@ -232,22 +232,22 @@ func (s *State) bestow(e *Bestow) {
 }
 
 // giveUpExpired is for a series that is to spare a value from elsewhere, or none, for all its points that have expired or are
-// before a time. It returns the purge time.
-func (s *State) giveUpExpired(r *record, value retention.Value, due int64) int64 {
+// due by an entry's clock. It returns the purge time.
+func (s *State) giveUpExpired(r *record, value retention.Value, e *Bestow) int64 {
+	due := s.dueBefore(r, e.Clock)
 	if !s.keepsLosses() {
 		return max(r.keepFrom, due)
 	}
-	s.recordUnread(r, r.keepFrom)
-	s.losses.keepBehind(r.id, retention.Value{})
-	lost := s.lostNow(r)
+	s.recordErased(r, math.MinInt64, math.MaxInt64, e.Recorded, due)
 	if due > r.keepFrom {
-		lost.Spans = lost.Spans.Union(s.storedBounds(r, r.keepFrom, due-1).Spans)
 		s.newEraser(r.keepFrom, due-1).erase(r)
 	}
+	lost := s.lostNow(r)
 	if lost.Undeleted = lost.Undeleted.Within(math.MinInt64, value.T); !value.Has {
 		lost.Undeleted = nil
 	}
 	s.setLost(r, lost)
+	s.losses.keepBehind(r.id, retention.Value{})
 	return r.keepFrom
 }
 

@@ -1,0 +1,15 @@
+# shellcheck shell=bash
+# Lost spans have all lost points, and no older value holds in the place of one.
+losing=(./internal/sim/promises -run 'OperationsKeepHeld.*Passes/plain')
+mutant lost-spare storage/state/spared.go 's.setLost(r, united(s.lostNow(r), found.Lost))' '' "${losing[@]}"
+mutant lost-hidden storage/state/lost_read.go 'from < cutoff && from <= last &&' 'from < cutoff && from <= last && false &&' "${losing[@]}"
+mutant lost-erased storage/home/lost.go 'if r.bestow(ctx, entry) != nil {' 'if false {' "${losing[@]}"
+mutant lost-replaced storage/state/replace.go 'Values: e.Spared, Lost: e.Lost' 'Values: e.Spared' "${losing[@]}"
+mutant lost-transfer storage/home/transfer_copy.go ', Lost: p.page.Lost' '' ./internal/sim/promises -run 'OperationsKeepHeld.*Passes/transfers'
+mutant lost-forgotten storage/state/forget.go 's.outlive(r)' 's.losses.remove(id)' ./internal/storage/state -run LostSpansOutlast
+mutant lost-given-away storage/state/lost_unrecorded.go 'r.leaving() && !s.isHomeOf(r.device)' 'false' ./internal/storage/state -run GivenAwayBefore
+mutant lost-stand-in storage/state/state.go 's.endOlderValues()' '' "${losing[@]}"
+mutant lost-unpurge storage/state/spared_keep.go 'from < before {' 'from < before && false {' ./internal/storage/state -run ThePurgeTimeHasPassed
+mutant lost-unspared storage/state/transfer_read.go 'if now.Index <= since {' 'if true {' ./internal/storage/state -run AMoveLearns
+mutant lost-reloaded storage/home/spared.go 'search.found.Has {' 'false {' ./internal/sim/promises -run ALongerRuleSpares
+mutant lost-renaming storage/home/expire.go 'return len(t.Renames) > 0' 'return false' ./internal/sim/promises -run ADeadDeviceKeeps
