@@ -1,6 +1,6 @@
 # Rules mark what changes, and run in the home groups
 
-**Stands.** [docs/internals/rules.md](../docs/internals/rules.md) has the design. This is why.
+**Stands.** [docs/internals/rules.md](../docs/internals/rules.md) has the design. This is why. What it says of finality, and of work outside the group, gave way to [final-results](final-results.md).
 
 ## The problem
 

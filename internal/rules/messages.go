@@ -61,4 +61,4 @@ type feeder struct {
 }
 
 // unstoredReply has the devices of the rules' sources.
-type unstoredReply struct{ Holds []rule.Hold }
+type unstoredReply struct{ Waits []rule.Wait }

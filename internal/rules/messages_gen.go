@@ -580,11 +580,11 @@ func (z *unstoredReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
-	for za0001 := range z.Holds {
-		o, err = z.Holds[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
+	for za0001 := range z.Waits {
+		o, err = z.Waits[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Holds", za0001)
+			err = msgp.WrapError(err, "Waits", za0001)
 			return
 		}
 	}
@@ -603,18 +603,18 @@ func (z *unstoredReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Holds")
+			err = msgp.WrapError(err, "Waits")
 			return
 		}
-		if cap(z.Holds) >= int(zb0002) {
-			z.Holds = (z.Holds)[:zb0002]
+		if cap(z.Waits) >= int(zb0002) {
+			z.Waits = (z.Waits)[:zb0002]
 		} else {
-			z.Holds = make([]rule.Hold, zb0002)
+			z.Waits = make([]rule.Wait, zb0002)
 		}
-		for za0001 := range z.Holds {
-			bts, err = z.Holds[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Waits {
+			bts, err = z.Waits[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Holds", za0001)
+				err = msgp.WrapError(err, "Waits", za0001)
 				return
 			}
 		}
@@ -636,8 +636,8 @@ func (z *unstoredReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *unstoredReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Holds {
-		s += z.Holds[za0001].Msgsize()
+	for za0001 := range z.Waits {
+		s += z.Waits[za0001].Msgsize()
 	}
 	return
 }

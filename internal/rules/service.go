@@ -128,7 +128,7 @@ func (s *Service) watcher(id cluster.GroupID, anyReplica bool) (home.Watcher, er
 	return home.Watcher{}, cluster.NotLeading(id, 0)
 }
 
-// Watch has a group log the rules as they are now, and their holds. It is home.Config.WatchRules.
+// Watch has a group log the rules as they are now, and their waits. It is home.Config.WatchRules.
 func (s *Service) Watch(ctx context.Context, w home.Watcher) error {
 	c, err := s.readCatalog(ctx)
 	if err != nil {
@@ -144,7 +144,7 @@ func (s *Service) Watch(ctx context.Context, w home.Watcher) error {
 	if err := s.logWatches(ctx, w, c); err != nil {
 		return err
 	}
-	return s.logHolds(ctx, w, c)
+	return s.logWaits(ctx, w, c)
 }
 
 // logWatches brings a group's watches in line with a catalog. A deleted rule keeps its own until its alerts have closed.

@@ -9,7 +9,7 @@ Covers: partial_window_passes_for_whole, known_a1_held_points_expire_elsewhere, 
 
 **Cause.** Only a group's own marks held expiry back, and a new series began at its retention's cut-off. Statistics that were refused as too old passed for stored.
 
-**Fix.** Before each expiry a leader asks what the feeding rules have yet to store, and logs a hold. A series that a rule feeds to another begins with no cut-off. What is refused all the same counts as lost.
+**Fix.** Before each expiry a leader asks what the feeding rules have yet to store, and logs that time. A series that a rule feeds to another begins with no cut-off. What is refused all the same counts as lost.
 [Transfers](transfer_expires_before_statistics.md) and [standbys](standby_expires_before_statistics.md) follow their source's cut-offs.
 
 **Test.** `TestStatisticsWaitForTheNextRuleOfTheirChain` and `TestResultsAreFinalOrFollowTheirPoints`.

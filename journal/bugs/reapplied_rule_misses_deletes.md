@@ -11,3 +11,5 @@ State: fixed
 **Fix.** The new watch takes the old one's marks into its backlog, on the devices that it reads.
 
 **Test.** `TestARuleThatIsAppliedAgainFollowsTheDeletesThatItMissed`.
+
+**Since.** [One rule](../final-results.md) has taken the place of this fix.

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** A series that a rule reads keeps the time of a spared value that it loses, for as long as it has results up to then. A rename sends that time ahead of the points.
 
 **Test.** `TestAWindowStaysFinalWhenItsDeviceHasLostAllPoints`, `TestAWindowStaysFinalInABackupOfADeviceWithNoPoints` and `TestARenameKeepsAWindowFinalWhileRetentionIsRelaxed`.
+
+**Since.** [One rule](../final-results.md) has taken the place of this fix.

@@ -16,3 +16,5 @@ A window that has lost some of its points is known by the series' spared value, 
 **Later.** Both fixes went by the cut-off, so [another](relaxed_retention_reopens_final_window.md) was needed for retention that is relaxed or suspended.
 
 **Test.** `TestARenameChangesNoFinalStatistic`, which fails without either fix.
+
+**Since.** [One rule](../final-results.md) has taken the place of this fix.

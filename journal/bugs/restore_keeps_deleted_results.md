@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** Rules begin anew there, with only the times at which points remain.
 
-**Fix.** A backup has the erasures that rules had yet to follow at its snapshot.
+**Fix.** At first a backup had the erasures that rules had yet to follow. Now [rules compare their stored results](paused_rule_keeps_deleted_statistics.md).
 
-**Test.** `TestResultsFollowADeleteThatCameJustBeforeABackup` and `TestAnIndexKeepsTheWorkThatRulesHadLeftThere`.
+**Test.** `TestResultsFollowADeleteThatCameJustBeforeABackup`.

@@ -8,8 +8,6 @@ State: fixed
 
 **Cause.** That selector also picks the rules' results, which lie in other groups. Only a write of raw points marks their times, so a result that landed after the rule's round stayed.
 
-**Fix.** When all groups are done, the restore marks what it selected once more. Marking the sources of restored results would have erased statistics that are restored without their raw points.
+**Fix.** A group notices the results that a restore writes, and has their sources [compared](paused_rule_keeps_deleted_statistics.md). At first the restore marked what it had selected once more, which missed results that came back alone.
 
-**Tests.** `TestUndoingADeleteLeavesNoOutdatedResults`, and the mutant `rules-after-undo`.
-
-**Also built.** `experiments/lost/recheck-sources-of-restored-results.patch`, on d6afa641, marks those sources only from their first point on. It also corrects results that are restored alone, and passed 16 seeds, but changes how a log entry applies and came after the release candidate.
+**Tests.** `TestUndoingADeleteLeavesNoOutdatedResults`, and the mutant `rules-check-restored`.

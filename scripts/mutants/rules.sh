@@ -33,8 +33,8 @@ mutant rules-handed-end storage/state/watch_regroup.go 'From: g.Holding.Since' '
 mutant rules-final rules/final.go 'res.final = finalTimes(' '_ = finalTimes(' "${model[@]}"
 mutant rules-check-results storage/state/watch.go 's.checkResults(w, r.device, nil)' '_ = r' ./internal/sim/promises -run TestResultsFollowADelete
 mutant rules-check-restored storage/state/watch.go 's.checkRestored(w)' 'clear(w.restored)' ./internal/sim/promises -run TestARestoredStatisticGoes
-mutant rules-chain-hold storage/state/watch_hold.go ', w.hold.from(r.device.key))' ')' "${chain[@]}"
-mutant rules-chain-new storage/state/watch_hold.go 'w.hold.isFed() && w.reads(r)' 'false' "${model[@]}"
+mutant rules-chain-hold storage/state/watch_hold.go ', w.wait.from(r.device.key))' ')' "${chain[@]}"
+mutant rules-chain-new storage/state/watch_hold.go 'w.wait.isFed() && w.reads(r)' 'false' "${model[@]}"
 mutant rules-left-out rules/leftout.go 'return r.lose(ctx, lost)' 'return nil' ./internal/sim/promises -run TestAChainThatComesAfterExpiry
 mutant rules-recall rules/episodes.go 'open[i].From = last.T' '_ = last' ./internal/sim/promises -run TestAnEpisodeKeepsItsStart
 mutant rules-former-fields rules/final.go 'withText(r.formerFields())' 'withText(nil)' ./internal/sim/promises -run TestEpisodesStayFinalWhen

@@ -3,7 +3,7 @@ package rule
 import "github.com/shardline/shardline/internal/model/selector"
 
 //go:generate go tool msgp -file watch.go -o watch_gen.go -io=false -tests=false
-//msgp:vartuple Span Mark Spec Output Holding Ended Given Step Report Advance Hold Failure FailedSeries
+//msgp:vartuple Span Mark Spec Output Holding Ended Given Step Report Advance Wait Failure FailedSeries
 
 // Span is the times in [From, To).
 type Span struct{ From, To int64 }
@@ -35,8 +35,8 @@ type Output struct {
 	Functions         []string
 }
 
-// Hold keeps the points that a rule reads from expiring, from some time on, because others are still to join them.
-type Hold struct {
+// Wait keeps the points that a rule reads from expiring, from some time on, because others are still to join them.
+type Wait struct {
 	Name    string
 	From    int64
 	Devices []Mark // that wait from an earlier time
@@ -135,8 +135,8 @@ type Watch struct {
 	// These need cluster.Version8. The next Advance adds Unchecked to the backlog, and turns Restored, which is by the device of
 	// the results, into Given.
 	Unchecked, Restored, LeftOut []Mark    `msg:",omitempty"`
-	Hold                         *Hold     `msg:",omitempty"`
-	HoldVersion                  uint64    `msg:",omitempty"` // of the rules that it followed from
+	Wait                         *Wait     `msg:",omitempty"`
+	WaitVersion                  uint64    `msg:",omitempty"` // of the rules that it followed from
 	Failed                       []Failure `msg:",omitempty"`
 	LapsedBefore                 int64     `msg:",omitempty"`
 }

@@ -500,101 +500,6 @@ func (z *Given) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Hold) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendString(o, z.Name)
-	o = msgp.AppendInt64(o, z.From)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
-	for za0001 := range z.Devices {
-		o, err = z.Devices[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Devices", za0001)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.Fed)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Name, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Name")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.From, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Devices")
-			return
-		}
-		if cap(z.Devices) >= int(zb0002) {
-			z.Devices = (z.Devices)[:zb0002]
-		} else {
-			z.Devices = make([]Mark, zb0002)
-		}
-		for za0001 := range z.Devices {
-			bts, err = z.Devices[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Devices", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Fed, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Hold) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Devices {
-		s += z.Devices[za0001].Msgsize()
-	}
-	s += msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1629,17 +1534,112 @@ func (z *Step) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Wait) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendInt64(o, z.From)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Devices)))
+	for za0001 := range z.Devices {
+		o, err = z.Devices[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Devices", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Fed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Wait) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Devices")
+			return
+		}
+		if cap(z.Devices) >= int(zb0002) {
+			z.Devices = (z.Devices)[:zb0002]
+		} else {
+			z.Devices = make([]Mark, zb0002)
+		}
+		for za0001 := range z.Devices {
+			bts, err = z.Devices[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Devices", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Wait) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Devices {
+		s += z.Devices[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
 	zb0001Len := uint32(18)
 	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
-	if z.Hold == nil {
+	if z.Wait == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.HoldVersion == 0 {
+	if z.WaitVersion == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
@@ -1766,22 +1766,22 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x4000) == 0 { // if not omitted
-			// string "Hold"
-			o = append(o, 0xa4, 0x48, 0x6f, 0x6c, 0x64)
-			if z.Hold == nil {
+			// string "Wait"
+			o = append(o, 0xa4, 0x57, 0x61, 0x69, 0x74)
+			if z.Wait == nil {
 				o = msgp.AppendNil(o)
 			} else {
-				o, err = z.Hold.MarshalMsg(o)
+				o, err = z.Wait.MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Hold")
+					err = msgp.WrapError(err, "Wait")
 					return
 				}
 			}
 		}
 		if (zb0001Mask & 0x8000) == 0 { // if not omitted
-			// string "HoldVersion"
-			o = append(o, 0xab, 0x48, 0x6f, 0x6c, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
-			o = msgp.AppendUint64(o, z.HoldVersion)
+			// string "WaitVersion"
+			o = append(o, 0xab, 0x57, 0x61, 0x69, 0x74, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+			o = msgp.AppendUint64(o, z.WaitVersion)
 		}
 		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Failed"
@@ -2023,27 +2023,27 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Hold":
+		case "Wait":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
 				if err != nil {
 					return
 				}
-				z.Hold = nil
+				z.Wait = nil
 			} else {
-				if z.Hold == nil {
-					z.Hold = new(Hold)
+				if z.Wait == nil {
+					z.Wait = new(Wait)
 				}
-				bts, err = z.Hold.UnmarshalMsg(bts)
+				bts, err = z.Wait.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Hold")
+					err = msgp.WrapError(err, "Wait")
 					return
 				}
 			}
-		case "HoldVersion":
-			z.HoldVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		case "WaitVersion":
+			z.WaitVersion, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "HoldVersion")
+				err = msgp.WrapError(err, "WaitVersion")
 				return
 			}
 		case "Failed":
@@ -2122,10 +2122,10 @@ func (z *Watch) Msgsize() (s int) {
 		s += z.LeftOut[za0009].Msgsize()
 	}
 	s += 5
-	if z.Hold == nil {
+	if z.Wait == nil {
 		s += msgp.NilSize
 	} else {
-		s += z.Hold.Msgsize()
+		s += z.Wait.Msgsize()
 	}
 	s += 12 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
 	for za0010 := range z.Failed {

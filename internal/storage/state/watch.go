@@ -45,7 +45,7 @@ type watch struct {
 	given                 []rule.Given // replace it rather than change it
 	unchecked, restored   rule.Marks
 	leftOut               rule.Marks
-	hold                  hold
+	wait                  wait
 	failed                failures
 }
 
@@ -59,7 +59,7 @@ func newWatch(stored *rule.Watch) *watch {
 		fresh: rule.MarksOf(stored.Fresh), taken: rule.MarksOf(stored.Taken), backlog: rule.MarksOf(stored.Backlog),
 		holdings: map[string]rule.Holding{}, ended: map[string]rule.Span{},
 		unchecked: rule.MarksOf(stored.Unchecked), restored: rule.MarksOf(stored.Restored), leftOut: rule.MarksOf(stored.LeftOut),
-		hold: newHold(stored.Hold, stored.HoldVersion), failed: newFailures(stored.Failed, stored.LapsedBefore),
+		wait: newWait(stored.Wait, stored.WaitVersion), failed: newFailures(stored.Failed, stored.LapsedBefore),
 	}
 	for _, h := range stored.Holdings {
 		w.holdings[h.Device] = h
@@ -80,7 +80,7 @@ func (w *watch) stored() rule.Watch {
 	return rule.Watch{
 		Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon, Reached: w.reached, Given: w.given,
 		Fresh: w.fresh.List(), Taken: w.taken.List(), Backlog: w.backlog.List(), Holdings: w.listHoldings(), Ended: w.listEnded(),
-		Unchecked: w.unchecked.List(), Restored: w.restored.List(), LeftOut: w.leftOut.List(), Hold: w.hold.Hold, HoldVersion: w.hold.version,
+		Unchecked: w.unchecked.List(), Restored: w.restored.List(), LeftOut: w.leftOut.List(), Wait: w.wait.Wait, WaitVersion: w.wait.version,
 		Failed: w.failed.list(), LapsedBefore: w.failed.lapsedBefore,
 	}
 }

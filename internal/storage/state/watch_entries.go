@@ -34,10 +34,10 @@ type HandOver struct {
 	ID      uint64 // of the rule, if not zero
 }
 
-// Await replaces the holds of all rules.
+// Await replaces the waits of all rules.
 type Await struct {
 	Version uint64 // as in a Watch
-	Holds   []rule.Hold
+	Waits   []rule.Wait
 }
 
 type storedWatches struct {

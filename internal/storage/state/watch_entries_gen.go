@@ -13,11 +13,11 @@ func (z *Await) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Version)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Holds)))
-	for za0001 := range z.Holds {
-		o, err = z.Holds[za0001].MarshalMsg(o)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
+	for za0001 := range z.Waits {
+		o, err = z.Waits[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Holds", za0001)
+			err = msgp.WrapError(err, "Waits", za0001)
 			return
 		}
 	}
@@ -44,18 +44,18 @@ func (z *Await) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Holds")
+			err = msgp.WrapError(err, "Waits")
 			return
 		}
-		if cap(z.Holds) >= int(zb0002) {
-			z.Holds = (z.Holds)[:zb0002]
+		if cap(z.Waits) >= int(zb0002) {
+			z.Waits = (z.Waits)[:zb0002]
 		} else {
-			z.Holds = make([]rule.Hold, zb0002)
+			z.Waits = make([]rule.Wait, zb0002)
 		}
-		for za0001 := range z.Holds {
-			bts, err = z.Holds[za0001].UnmarshalMsg(bts)
+		for za0001 := range z.Waits {
+			bts, err = z.Waits[za0001].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Holds", za0001)
+				err = msgp.WrapError(err, "Waits", za0001)
 				return
 			}
 		}
@@ -77,8 +77,8 @@ func (z *Await) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Await) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Holds {
-		s += z.Holds[za0001].Msgsize()
+	for za0001 := range z.Waits {
+		s += z.Waits[za0001].Msgsize()
 	}
 	return
 }

@@ -13,32 +13,32 @@ import (
 
 // Points wait for their statistics: a series' cut-off passes no window that is due or marked, nor one that others will add to.
 
-// hold is a rule.Hold, if there is one.
-type hold struct {
-	*rule.Hold
+// wait is a rule.Wait, if there is one.
+type wait struct {
+	*rule.Wait
 	version uint64
 	devices rule.Marks
 }
 
-func newHold(stored *rule.Hold, version uint64) hold {
+func newWait(stored *rule.Wait, version uint64) wait {
 	if stored == nil {
-		return hold{}
+		return wait{}
 	}
-	return hold{stored, version, rule.MarksOf(stored.Devices)}
+	return wait{stored, version, rule.MarksOf(stored.Devices)}
 }
 
 // from returns the time from which a device's points are held.
-func (h hold) from(device string) int64 {
-	if h.Hold == nil {
+func (w wait) from(device string) int64 {
+	if w.Wait == nil {
 		return math.MaxInt64
 	}
-	if spans := h.devices[device]; len(spans) > 0 {
-		return min(h.From, spans[0].From)
+	if spans := w.devices[device]; len(spans) > 0 {
+		return min(w.From, spans[0].From)
 	}
-	return h.From
+	return w.From
 }
 
-func (h hold) isFed() bool { return h.Hold != nil && h.Fed }
+func (w wait) isFed() bool { return w.Wait != nil && w.Fed }
 
 func (e *Await) apply(s *State, _ []byte) *Result {
 	if e.Version < s.watches.version {
@@ -46,21 +46,21 @@ func (e *Await) apply(s *State, _ []byte) *Result {
 	}
 	s.noteLag()
 	for _, w := range s.watches.all {
-		w.hold = hold{}
-		if at := slices.IndexFunc(e.Holds, func(h rule.Hold) bool { return h.Name == w.spec.Name }); at >= 0 {
-			w.hold = newHold(&e.Holds[at], e.Version)
+		w.wait = wait{}
+		if at := slices.IndexFunc(e.Waits, func(h rule.Wait) bool { return h.Name == w.spec.Name }); at >= 0 {
+			w.wait = newWait(&e.Waits[at], e.Version)
 		}
 	}
 	return &Result{}
 }
 
-// Holds returns those that are logged.
-func (s *State) Holds() (logged Await) {
+// Waits returns those that are logged.
+func (s *State) Waits() (logged Await) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, w := range s.watches.all {
-		if w.hold.Hold != nil {
-			logged.Version, logged.Holds = w.hold.version, append(logged.Holds, *w.hold.Hold)
+		if w.wait.Wait != nil {
+			logged.Version, logged.Waits = w.wait.version, append(logged.Waits, *w.wait.Wait)
 		}
 	}
 	return logged
@@ -72,7 +72,7 @@ func (s *State) hasStatistics(r *record) bool {
 
 // opensWide reports whether a new series begins with no cut-off, since others know better which of its points may expire.
 func (s *State) opensWide(r *record) bool {
-	return s.followsGiver(r) || slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.hold.isFed() && w.reads(r) })
+	return s.followsGiver(r) || slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.wait.isFed() && w.reads(r) })
 }
 
 // heldBack returns the latest cut-off up to one that leaves a series all its windows whose statistics are still to come.
@@ -82,7 +82,7 @@ func (s *State) heldBack(r *record, cutoff int64) int64 {
 	}
 	for _, w := range s.watches.all {
 		if w.spec.Every > 0 && cutoff > r.keepFrom {
-			cutoff = w.keeps(r, min(w.due, w.earliestMark(r.device.key), w.failed.from(r), w.hold.from(r.device.key)), cutoff)
+			cutoff = w.keeps(r, min(w.due, w.earliestMark(r.device.key), w.failed.from(r), w.wait.from(r.device.key)), cutoff)
 		}
 	}
 	return cutoff
@@ -135,9 +135,9 @@ func (w *watch) unstored() (from int64, devices map[series.Device]int64) {
 	for _, g := range w.given {
 		note(g.Device, g.Spans)
 	}
-	if w.hold.isFed() {
-		from = min(from, w.hold.From)
-		for device, spans := range w.hold.devices {
+	if w.wait.isFed() {
+		from = min(from, w.wait.From)
+		for device, spans := range w.wait.devices {
 			note(device, spans)
 		}
 	}
@@ -150,12 +150,12 @@ func (w *watch) unstored() (from int64, devices map[series.Device]int64) {
 }
 
 // Unstored returns from when a rule has yet to store statistics: on all of the group's devices, and on those that are further behind.
-// A rule that another feeds waits for that one too, so it needs a hold that follows from some version of the rules.
+// A rule that another feeds waits for that one too, so it needs a wait that follows from some version of the rules.
 func (s *State) Unstored(name string, id, fedAt uint64) (from int64, devices map[series.Device]int64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	w := s.watches.named(name)
-	if w == nil || w.spec.ID != id || w.hold.version < fedAt || s.openTransit() != nil {
+	if w == nil || w.spec.ID != id || w.wait.version < fedAt || s.openTransit() != nil {
 		return math.MinInt64, nil
 	}
 	return w.unstored()

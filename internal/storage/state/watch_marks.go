@@ -159,7 +159,7 @@ func (s *State) addHistory(w *watch, d *device, horizon int64) {
 
 // succeed is for a rule that begins anew. A round of its former self may yet write results, wherever that was due or marked.
 func (s *State) succeed(w, former *watch) {
-	w.hold, w.reached = former.hold, max(former.horizon, former.reached)
+	w.wait, w.reached = former.wait, max(former.horizon, former.reached)
 	if w.spec.Every == former.spec.Every {
 		w.leftOut = former.leftOut
 	}

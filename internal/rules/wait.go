@@ -19,11 +19,11 @@ import (
 )
 
 // A group's own marks cannot tell it of points that are still to come: the statistics that a rule will feed to the next in a chain,
-// and the copies of a rename. So before each expiry its leader finds out, and logs holds.
+// and the copies of a rename. So before each expiry its leader finds out, and logs waits.
 
 const (
-	// mostHeldDevices is how many a hold lists. If more are behind, all wait for them.
-	mostHeldDevices = 256
+	// mostAwaitedDevices is how many a wait lists. If more are behind, all wait for them.
+	mostAwaitedDevices = 256
 	// surveyLife lets the groups that a node leads share a survey.
 	surveyLife = 2 * time.Second
 )
@@ -47,8 +47,8 @@ func (c *catalog) isFed(p *program) bool {
 
 func (c *catalog) isRead(p *program) bool { return slices.ContainsFunc(c.programs, p.feeds) }
 
-// logHolds brings a group's holds up to date.
-func (s *Service) logHolds(ctx context.Context, w home.Watcher, c *catalog) error {
+// logWaits brings a group's waits up to date.
+func (s *Service) logWaits(ctx context.Context, w home.Watcher, c *catalog) error {
 	t := s.Control.Topology()
 	if s.isIdle() || len(t.Retention) == 0 {
 		return nil
@@ -60,20 +60,20 @@ func (s *Service) logHolds(ctx context.Context, w home.Watcher, c *catalog) erro
 		}
 		switch isFed := c.isFed(p); {
 		case isRenaming:
-			entry.Holds = append(entry.Holds, rule.Hold{Name: p.Name, From: math.MinInt64, Fed: isFed})
+			entry.Waits = append(entry.Waits, rule.Wait{Name: p.Name, From: math.MinInt64, Fed: isFed})
 		case isFed:
-			entry.Holds = append(entry.Holds, holdOf(p, c, s.surveyUnstored(ctx, c)))
+			entry.Waits = append(entry.Waits, waitOf(p, c, s.surveyUnstored(ctx, c)))
 		}
 	}
-	if logged := w.State.Holds(); len(logged.Holds)+len(entry.Holds) == 0 || reflect.DeepEqual(&logged, entry) {
+	if logged := w.State.Waits(); len(logged.Waits)+len(entry.Waits) == 0 || reflect.DeepEqual(&logged, entry) {
 		return nil
 	}
 	return w.Commit(ctx, entry)
 }
 
-// holdOf returns that of a rule which others feed.
-func holdOf(p *program, c *catalog, unstored []rule.Hold) rule.Hold {
-	unstored = slices.DeleteFunc(slices.Clone(unstored), func(h rule.Hold) bool { return c.named(h.Name) == nil || !c.named(h.Name).feeds(p) })
+// waitOf returns that of a rule which others feed.
+func waitOf(p *program, c *catalog, unstored []rule.Wait) rule.Wait {
+	unstored = slices.DeleteFunc(slices.Clone(unstored), func(h rule.Wait) bool { return c.named(h.Name) == nil || !c.named(h.Name).feeds(p) })
 	from, devices := int64(math.MaxInt64), map[series.Device]int64{}
 	for _, h := range unstored {
 		from = min(from, h.From)
@@ -84,22 +84,22 @@ func holdOf(p *program, c *catalog, unstored []rule.Hold) rule.Hold {
 			}
 		}
 	}
-	hold := newHold(p.Name, from, devices)
-	hold.Fed = true
-	return hold
+	wait := newWait(p.Name, from, devices)
+	wait.Fed = true
+	return wait
 }
 
-func newHold(name string, from int64, devices map[series.Device]int64) rule.Hold {
-	hold := rule.Hold{Name: name, From: from}
-	if len(devices) > mostHeldDevices {
-		hold.From = min(from, slices.Min(slices.Collect(maps.Values(devices))))
+func newWait(name string, from int64, devices map[series.Device]int64) rule.Wait {
+	wait := rule.Wait{Name: name, From: from}
+	if len(devices) > mostAwaitedDevices {
+		wait.From = min(from, slices.Min(slices.Collect(maps.Values(devices))))
 	}
 	for _, device := range slices.Sorted(maps.Keys(devices)) {
-		if devices[device] < hold.From {
-			hold.Devices = append(hold.Devices, rule.Mark{Device: device, Span: rule.Span{From: devices[device], To: hold.From}})
+		if devices[device] < wait.From {
+			wait.Devices = append(wait.Devices, rule.Mark{Device: device, Span: rule.Span{From: devices[device], To: wait.From}})
 		}
 	}
-	return hold
+	return wait
 }
 
 // unstoredSurvey has what each group's rules have yet to feed to others.
@@ -107,39 +107,39 @@ type unstoredSurvey struct {
 	catalog *catalog
 	version uint64 // of the topology, so that a change of retention waits for all points that came before it
 	began   time.Duration
-	holds   []rule.Hold
+	waits   []rule.Wait
 }
 
 // surveyUnstored takes a group that does not answer to have stored nothing.
-func (s *Service) surveyUnstored(ctx context.Context, c *catalog) []rule.Hold {
+func (s *Service) surveyUnstored(ctx context.Context, c *catalog) []rule.Wait {
 	survey := &unstoredSurvey{catalog: c, version: s.Control.Topology().Version, began: s.Runtime.Now()}
 	if last := s.unstored.Load(); last != nil && last.catalog == c && last.version == survey.version && survey.began < last.began+surveyLife {
-		return last.holds
+		return last.waits
 	}
 	var (
 		asked   []feeder
-		unknown []rule.Hold
+		unknown []rule.Wait
 	)
 	for _, p := range c.programs {
 		if c.isRead(p) {
-			asked, unknown = append(asked, feeder{p.Name, p.spec.ID, c.isFed(p)}), append(unknown, rule.Hold{Name: p.Name, From: math.MinInt64})
+			asked, unknown = append(asked, feeder{p.Name, p.spec.ID, c.isFed(p)}), append(unknown, rule.Wait{Name: p.Name, From: math.MinInt64})
 		}
 	}
 	ctx, cancel := s.Runtime.WithTimeout(ctx, surveyLimit)
 	defer cancel()
 	before := s.Control.Topology().Homes()
-	replies := make([][]rule.Hold, before.Count)
+	replies := make([][]rule.Wait, before.Count)
 	_ = sched.Each(s.Runtime, len(replies), surveyWidth, func(i int) error {
 		req := &unstoredRequest{Group: cluster.GroupID(i), Version: c.version, Groups: before.Count, Rules: asked}
 		replies[i] = unknown
 		if reply, err := route.Call(ctx, s.Control.Router(), req.Group, unstoredMethod, req); err == nil {
-			replies[i] = reply.Holds
+			replies[i] = reply.Waits
 		}
 		return nil
 	})
-	survey.holds = slices.Concat(replies...)
+	survey.waits = slices.Concat(replies...)
 	s.unstored.Store(survey)
-	return survey.holds
+	return survey.waits
 }
 
 func (s *Service) serveUnstored(_ context.Context, req *unstoredRequest) (*unstoredReply, error) {
@@ -157,7 +157,7 @@ func (s *Service) serveUnstored(_ context.Context, req *unstoredRequest) (*unsto
 			fedAt = req.Version
 		}
 		from, devices := w.State.Unstored(f.Name, f.ID, fedAt)
-		reply.Holds = append(reply.Holds, newHold(f.Name, from, devices))
+		reply.Waits = append(reply.Waits, newWait(f.Name, from, devices))
 	}
 	return reply, nil
 }
@@ -191,7 +191,7 @@ func (r *round) awaitReaders(ctx context.Context, results []result) error {
 	return err
 }
 
-// readers has the groups that have logged the rules of some version, with their holds.
+// readers has the groups that have logged the rules of some version, with their waits.
 type readers struct {
 	version uint64
 	groups  map[cluster.GroupID]bool
