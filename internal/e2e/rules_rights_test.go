@@ -44,6 +44,16 @@ func TestEpisodesChangeNoAnswerAboutAField(t *testing.T) {
 	for _, by := range []string{"", `, "by": []`} {
 		s.wantOnly(s.wantAnswer(0, rootToken, fmt.Sprintf(totals, by), "200"), `"min":[1000]`, `"count":[2]`, "!_alerts")
 	}
+	for _, route := range []string{"/api/v1/chart", "/api/v1/aggregate", "/api/v1/states", "/api/v1/export"} {
+		for _, request := range readsOf(route) {
+			if strings.Contains(request, `["power"]`) || strings.Contains(request, "power + 1") {
+				request = strings.NewReplacer("9000000000", "900000000000", "{id=", "{site=").Replace(request)
+				if got := s.ask(0, rootToken, request); strings.Contains(got, "_alerts") || strings.HasPrefix(got, "5") {
+					t.Errorf("%s got %s", request, got)
+				}
+			}
+		}
+	}
 	s.wantOnly(s.listing(rootToken, `{site="north"}`)(), `"high"`, `"later"`, `!"wind"`)
 	s.wantOnly(s.listing(rootToken, `later{site="north"}`)(), "_alerts")
 	s.wantAnswer(0, rootToken, "POST /write?precision=s m,site=south later=1 60", "204")
@@ -125,4 +135,17 @@ func TestAClaimReachesNoFurtherThanItsScope(t *testing.T) {
 	s.asRoot("rule", "delete", "second")
 	s.refusesRules(rootToken, empty, "would overwrite")
 	s.applyAs(rootToken, second)
+}
+
+func TestARestoredRuleStopsWithTheTokenOfItsOwnersName(t *testing.T) {
+	t.Parallel()
+	first, second, store := newGuardedSite(t, 1), newGuardedSite(t, 1), "file://"+t.TempDir()
+	first.wantAnswer(0, rootToken, "POST /write?precision=s m,site=north heat=90 60", "204")
+	first.applyAs(first.asRoot("token", "create", "ann", "--read", "{}"), alertsNamed("heat > 70", "hot"))
+	first.asRoot("backup", "--to", store)
+	second.asRoot("restore", "--from", store)
+	second.awaitText(second.asking(rootToken, "GET /api/v1/alerts"), `"hot"`)
+	second.asRoot("token", "create", "ann", "--read", "{}")
+	second.asRoot("token", "revoke", "ann")
+	second.wantText(second.asRoot("rule", "list"), "the token ann was revoked")
 }

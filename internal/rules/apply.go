@@ -82,6 +82,30 @@ func (s *Service) Delete(ctx context.Context, name string) error {
 	}
 }
 
+// PassTo has the running rules of a name stop with the token that has it now. A restore or a promotion may have brought them
+// without the one that applied them, which nobody could then revoke.
+func (s *Service) PassTo(ctx context.Context, owner, revocation string) error {
+	for {
+		c, err := s.readCatalog(ctx)
+		if err != nil || s.Control.Topology().Standby != nil {
+			return err
+		}
+		var changed []rule.Rule
+		for _, p := range c.programs {
+			if r := p.Rule; r.Owner.Name == owner && r.Revocation != "" && r.Revocation != revocation && !r.Deleted && !c.revoked[r.Revocation] {
+				r.Revocation = revocation
+				changed = append(changed, r)
+			}
+		}
+		if len(changed) == 0 {
+			return nil
+		}
+		if clash, err := s.save(ctx, c, changed, nil); err != nil || !clash {
+			return err
+		}
+	}
+}
+
 func mayChange(c *access.Caller, p *program) bool {
 	return c.IsAdmin || c.Name == p.Owner.Name && !p.Owner.Admin
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/home"
 )
@@ -22,6 +23,9 @@ func (r *round) own(results []result) []result {
 			_, unfit = series.New(r.Name, labelsOf(device))
 		}
 		err := unfit
+		if r.Alert != nil && series.Value(res.source.device, rule.SourceLabel) != "" { // they would be another device's too
+			err = errors.New("its device has the label " + rule.SourceLabel)
+		}
 		if err == nil && len(res.series.Name) > series.MaxNameBytes {
 			err = series.CheckName([]byte(res.series.Name))
 		}

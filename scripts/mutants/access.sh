@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # What keeps a token within its scope and its life.
 mutant scope-selectors gateway/narrow.go 'return narrowed, nil' 'return append(narrowed, selectors...), nil' ./internal/e2e -run OutsideAScope
-mutant scope-exact gateway/resolve.go 'return !q.readable.Has(s)' 'return false' ./internal/e2e -run OutsideAScope
+mutant scope-exact gateway/resolve.go 'return !q.readable.Reads(s, alerts)' 'return len(alerts) < 0' ./internal/e2e -run OutsideAScope
 mutant revoke-lease model/registry/lease.go 'Lease + Lease/10' 'Lease / 2' ./internal/api/accounts -run CutOff
 mutant copy-digest api/accounts/mirror.go 'got == want' 'got|want != 1' ./internal/api/accounts -run LostHistory
 mutant token-audience api/accounts/provider.go 'return a == p.cfg.ClientID ||' 'return true ||' ./internal/api/accounts -run CurrentTokens

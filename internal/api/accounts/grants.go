@@ -51,6 +51,15 @@ func (k *Keyring) Revoke(ctx context.Context, name string) error {
 	return k.remove(ctx, tokenKey+name)
 }
 
+// RevocationOf returns the key of the record that revoking a token would leave, or "" if none has the name.
+func (k *Keyring) RevocationOf(ctx context.Context, name string) (string, error) {
+	it, err := k.current(ctx, tokenKey+name)
+	if err != nil || len(it.Value) == 0 {
+		return "", err
+	}
+	return registry.Revocation(it.Value).Key, nil
+}
+
 // SetGroup gives the members of an identity provider's group a scope, in place of any that it had.
 func (k *Keyring) SetGroup(ctx context.Context, g *access.Grant) error {
 	if g.Name == "" || len(g.Name) > maxGroupName || strings.ContainsFunc(g.Name, unicode.IsControl) || !g.Expires.IsZero() {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -10,12 +11,13 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/rules"
 )
 
 var errOpenToAll = cluster.Errorf(cluster.BadRequest, "this node has no tokens of its own, so it lets everyone do everything"+secureHelp)
 
 // serveAccounts has the guard and the trail use a node's registry until ctx ends, and adds the operator's endpoints for them.
-func (s *server) serveAccounts(ctx context.Context, registry accounts.Registry, mux *http.ServeMux) {
+func (s *server) serveAccounts(ctx context.Context, registry accounts.Registry, rules *rules.Service, mux *http.ServeMux) {
 	guard, keys := s.credentials.guard, accounts.NewKeyring(sched.Real, registry, s.provider)
 	guard.UseKeyring(keys)
 	go keys.Run(ctx)
@@ -46,6 +48,13 @@ func (s *server) serveAccounts(ctx context.Context, registry accounts.Registry, 
 		if r.Group {
 			return r, keys.RemoveGroup(ctx, r.Name)
 		}
-		return r, keys.Revoke(ctx, r.Name)
+		revocation, err := keys.RevocationOf(ctx, r.Name)
+		if revocation != "" {
+			err = rules.PassTo(ctx, r.Name, revocation)
+		}
+		if refusal := keys.Revoke(ctx, r.Name); refusal != nil || err == nil {
+			return r, refusal
+		}
+		return r, fmt.Errorf("the token is revoked, but rules that a backup brought under its name may go on, so check rule list: %w", err)
 	}))
 }

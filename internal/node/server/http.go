@@ -66,7 +66,7 @@ func (s *server) refuse(reason string) {
 // serve answers as a node that runs until ctx ends.
 func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Registry) {
 	mux := s.adminMux()
-	s.serveAccounts(ctx, n.Leaders, mux)
+	s.serveAccounts(ctx, n.Leaders, n.Rules, mux)
 	mux.Handle("GET "+admin.StatusPath, answer(func(ctx context.Context, _ struct{}) (*admin.Status, error) {
 		status := n.Status(ctx)
 		s.credentials.report(status)
