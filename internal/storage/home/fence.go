@@ -16,6 +16,9 @@ const orphanAfter = 2 * time.Second
 
 func (s *Service) serveFence(ctx context.Context, req *leaders.FenceRequest) (*leaders.FenceReply, error) {
 	r, err := s.leader(req.Group)
+	if err == nil {
+		err = r.keepLosses(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,9 @@ func (s *Service) Lost(ctx context.Context, group cluster.GroupID, index uint64,
 	if err == nil && r.state.Stats().Applied < index {
 		err = s.Host.WaitApplied(ctx, group, index)
 	}
+	if err == nil && r.state.MayHaveUnrecordedLosses() && s.Host.Status(group).Leading {
+		err = r.keepLosses(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,12 +86,17 @@ func (h *WriteHeader) carries() bool { return h.Carries || h.By.Epoch != 0 }
 
 func (r *replica) keepsLosses() bool { return r.state.Stats().LossesSince != 0 }
 
-// keepLosses begins the group's record of lost spans, if the cluster's version allows that. It comes before anything can be lost.
+// keepLosses begins the group's record of lost spans, if the cluster's version allows that. It comes before anything can be
+// lost, and before a restore or a split, which would otherwise pass for those of an earlier version.
 func (r *replica) keepLosses(ctx context.Context) error {
 	if r.keepsLosses() || !r.svc.Control.Topology().Has(cluster.Version8) {
 		return nil
 	}
-	_, _, err := r.propose(ctx, new(state.KeepLosses), nil)
+	entry := new(state.KeepLosses)
+	if r.svc.Control.Topology().HasRules {
+		entry.Now = r.svc.Runtime.Wall().UnixNano()
+	}
+	_, _, err := r.propose(ctx, entry, nil)
 	return err
 }
 

@@ -95,6 +95,9 @@ func (r *replica) fork(ctx context.Context, t *cluster.Topology) error {
 	if int(child) >= len(t.Groups) {
 		return nil
 	}
+	if err := r.keepLosses(ctx); err != nil {
+		return err
+	}
 	placed := t.Homes().Placed
 	entry := &state.Split{Modulus: 2 * int(child-r.group), Voters: r.svc.Host.Status(r.group).Voters, Bare: placed != nil && int(child) >= placed.Hashed}
 	_, result, err := r.propose(ctx, entry, nil)

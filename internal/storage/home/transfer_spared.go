@@ -40,6 +40,11 @@ func (r *replica) sparedSince(ctx context.Context, leaving []state.Leaving, sinc
 // lostSince returns the records of lost spans of some leavers at an index, but for the expired points that the pass of an
 // earlier one has brought. The first page also has those of the series that have left the index.
 func (r *replica) lostSince(ctx context.Context, req *regroup.ChangesRequest, leaving []state.Leaving, index uint64) ([]retention.Lost, error) {
+	if r.state.MayHaveUnrecordedLosses() {
+		if err := r.keepLosses(ctx); err != nil {
+			return nil, err
+		}
+	}
 	ids := make([]uint32, len(leaving))
 	for i, one := range leaving {
 		ids[i] = one.ID

@@ -84,7 +84,7 @@ func (s *State) keepsLosses() bool { return s.LossesSince != 0 }
 // lostAt returns what the log had recorded of a series by an index.
 func (s *State) lostAt(r *record, index uint64) retention.Lost {
 	if !s.keepsLosses() {
-		return s.lostUnrecorded(r)
+		return s.lostUnrecorded(r, s.unrecordedSoFar())
 	}
 	return s.losses.at(r.id, index).of(r.series())
 }

@@ -11,7 +11,10 @@ import (
 const kindKeepLosses byte = 77
 
 // KeepLosses begins the record of lost spans, with all that may have been lost so far. It needs cluster.Version8.
-type KeepLosses struct{}
+type KeepLosses struct {
+	// Now is zero unless the cluster has had rules. Their results may then rest on points that were lost before the others came here.
+	Now int64
+}
 
 func (*KeepLosses) kind() byte { return kindKeepLosses }
 

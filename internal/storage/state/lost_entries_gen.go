@@ -10,8 +10,9 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z KeepLosses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 0
-	o = append(o, 0x90)
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, z.Now)
 	return
 }
 
@@ -24,6 +25,14 @@ func (z *KeepLosses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
+		z.Now, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Now")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -38,7 +47,7 @@ func (z *KeepLosses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z KeepLosses) Msgsize() (s int) {
-	s = 1
+	s = 1 + msgp.Int64Size
 	return
 }
 

@@ -138,6 +138,29 @@ func TestAMarkerStandsForALostPointOnlyWhileThatHasLeftNoValue(t *testing.T) {
 	x.wantLost(mode, pointAtTime(10), pointAtTime(20))
 }
 
+func TestALostNumberEndsATextOfItsOwnTime(t *testing.T) {
+	x, power := newExpiring(t, true), fieldOf("power")
+	x.keepFrom(100)
+	x.apply(&Bestow{Checked: x.s.Applied, Values: []retention.Spared{{Series: power.Text(), Value: retention.Value{Has: true, T: 10, Text: "Bad"}}}})
+	x.write(power, true, 10, 20)
+	x.erase(power, 15, 25)
+	x.wantLogged(power.Stale(), retention.Value{Has: true, T: 11, V: standIn})
+}
+
+func TestNoMarkerEndsLostPointsThatAreStoredAgain(t *testing.T) {
+	x, mode, history := newExpiring(t, true), fieldOf("mode"), []int64{10, 12, 14, 16, 18, 20, 22, 24, 26, 28}
+	x.keepFrom(100)
+	x.write(mode, true, history...)
+	x.erase(mode, 28, 30)
+	x.keepFrom(0)
+	x.wantLogged(mode.Stale(), retention.Value{Has: true, T: 27, V: standIn})
+	x.write(mode, false, history[4:9]...)
+	x.wantLogged(mode.Stale(), retention.Value{})
+	x.keepFrom(100)
+	x.spare(mode, history[4:9]...)
+	x.wantLogged(mode.Stale(), retention.Value{})
+}
+
 // A restore brings the point that is too old first.
 func TestAnEarlierValueWaitsUntilTheLoggedOneIsAPointAgain(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
@@ -206,6 +229,16 @@ func TestDataWithoutARecordHasLostWhateverItMay(t *testing.T) {
 		x.wantLost(fieldOf("unknown"), before(40))
 		x.wantLost(series.Series{Name: "kept", Device: series.NewDevice(map[string]string{"turbine": "new"})})
 		x.apply(&KeepLosses{})
+	}
+}
+
+func TestARestoredGroupWithRulesMayHaveLostAllBeforeItsPoints(t *testing.T) {
+	for now, want := range map[int64]retention.Spans{0: nil, 2000: retention.Before(2000)} {
+		x := newExpiring(t, false)
+		x.apply(&Fence{Key: 1, Epoch: 1})
+		x.apply(&KeepLosses{Now: now})
+		x.wantLost(fieldOf("gone"), want...)
+		x.wantLost(fieldOf("alive"), want.Within(math.MinInt64, 999)...)
 	}
 }
 

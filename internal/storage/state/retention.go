@@ -131,7 +131,6 @@ func (s *State) retain(e *Retain, mayRelax bool) *Result {
 		}
 	}
 	s.findLatestCutoff()
-	s.doubtWaiting()
 	if e.Spares {
 		s.dropOrphans(e, freed)
 	}

@@ -23,6 +23,7 @@ func (s *State) addRow(st *stretch, sv *sieve, ordinal uint32) bool {
 	}
 	s.HeadBytes += int64(ro.rows.Add(st.row, s.Applied))
 	s.countRow(d, &st.row, st.points)
+	s.noteAdded(first, d.series...)
 	return true
 }
 

@@ -213,6 +213,7 @@ func (s *State) bestow(e *Bestow) {
 		r := s.define(given.Series)
 		if !e.Mirror && s.waitsBehind(r, given.Value) {
 			s.losses.keepBehind(r.id, given.Value)
+			s.awaitReturn(s.sparings.now(r.id).Value.T)
 			s.doubtValues(r)
 			continue
 		}

@@ -1,11 +1,8 @@
 package state
 
 import (
-	"maps"
 	"math"
-	"slices"
 
-	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/retention"
 )
 
@@ -34,8 +31,7 @@ func (all *losses) keepBehind(id uint32, value retention.Value) {
 	all.behind[id], all.bytes = value, all.bytes+Sparing{Value: value}.bytes()
 }
 
-// bringForward logs the value that waits, if the logged one has gone or may be a point again. Should it be none after all,
-// endOlderValues ends the earlier value there.
+// bringForward logs the value that waits, if the logged one has gone or may be a point again.
 func (s *State) bringForward(r *record) {
 	waiting, has := s.losses.behind[r.id]
 	if !has {
@@ -51,22 +47,35 @@ func (s *State) bringForward(r *record) {
 	s.losses.keepBehind(r.id, retention.Value{})
 }
 
-// doubtWaiting has endOlderValues look at all the series whose values wait.
-func (s *State) doubtWaiting() {
-	for _, id := range slices.Sorted(maps.Keys(s.losses.behind)) {
-		s.doubtValues(s.index.byID(id))
+// awaitReturn notes that a lost point up to a time may be stored again, which would change what a series spares.
+func (s *State) awaitReturn(upTo int64) {
+	if s.LastAwaited != 0 {
+		upTo = max(upTo, s.AwaitedTo)
+	}
+	s.LastAwaited, s.AwaitedTo = s.Applied, upTo
+}
+
+// noteAdded is told the first time of the points that some series gain.
+func (s *State) noteAdded(first int64, gaining ...*record) {
+	if s.LastAwaited != 0 && first <= s.AwaitedTo {
+		for _, r := range gaining {
+			s.doubtValues(r)
+		}
 	}
 }
 
-// doubtWritten is doubtWaiting for the series of the write at hand.
-func (s *State) doubtWritten() {
-	if len(s.losses.behind) > 0 {
-		s.eachColumn(func(r *record, _ *batch.Reader) { s.doubtIfWaiting(r) })
-	}
-}
-
-func (s *State) doubtIfWaiting(r *record) {
-	if _, waits := s.losses.behind[r.id]; waits {
-		s.doubtValues(r)
+// noteReturned takes the latest lost spans for undone, as far as the series has points among them again, and they have left no value.
+func (s *State) noteReturned(r *record) {
+	for lost, value := s.lostNow(r), s.sparings.now(r.id).Value; len(lost.Undeleted) > 0; lost = s.lostNow(r) {
+		last := lost.Undeleted[len(lost.Undeleted)-1]
+		from := max(last.First, r.keepFrom)
+		if value.Within(last.Last, math.MaxInt64) && !isStandIn(r, value) || !s.mayStoreNow(r, from, last.Last) {
+			return
+		}
+		if value.Within(last.First, from-1) && from > last.First {
+			from = value.T + 1
+		}
+		lost.Undeleted = lost.Undeleted.Without(from, math.MaxInt64)
+		s.losses.add(r.id, lossOf(s.Applied, lost))
 	}
 }

@@ -33,7 +33,7 @@ func (s *State) addPoints(files []manifest.Built, life Lifetime) {
 
 // unpurge takes a series' purge time back. Only some of the old points after that may be left, so it hides them all.
 func (s *State) unpurge(r *record, from int64) {
-	if s.doubtIfWaiting(r); from < r.keepFrom {
+	if s.noteAdded(from, r); from < r.keepFrom {
 		s.doubtValues(r)
 	}
 	if before := s.purgeFrom(r); from < before {
@@ -102,6 +102,7 @@ func (s *State) endOlderValuesOf(field series.Series) {
 	kinds := s.kindsOf(field)
 	for _, r := range kinds {
 		s.bringForward(r)
+		s.noteReturned(r)
 	}
 	var wanted retention.Value
 	if end, ends := s.lastGone(field, kinds); ends && slices.ContainsFunc(kinds, func(r *record) bool { return s.mayHoldPast(r, end) }) {
@@ -111,16 +112,27 @@ func (s *State) endOlderValuesOf(field series.Series) {
 	}
 	markers := s.define(field.Stale())
 	if own := s.sparings.now(markers.id); wanted.Outlasts(own.Value) || isStandIn(markers, own.Value) && wanted != own.Value {
-		s.setSparing(markers, wanted, own.PurgeFrom)
+		if s.setSparing(markers, wanted, own.PurgeFrom); wanted.Has {
+			s.awaitReturn(wanted.T)
+		}
 	}
 }
 
 // lastGone returns the time up to which a field has lost points that have left no value, unless a later value ends them all.
 func (s *State) lastGone(field series.Series, kinds []*record) (end int64, ends bool) {
+	text := s.index.find(field.Text())
+	see := func(name series.Series, last int64) {
+		if name == field && text != nil && last < math.MaxInt64 && (s.sparings.now(text.id).Value.Within(last, last) || s.mayStoreNow(text, max(last, s.purgeFrom(text)), last)) {
+			last++ // a number also ends a text of its own time, and a marker does not
+		}
+		if !ends || last > end {
+			end, ends = last, true
+		}
+	}
 	for _, name := range namesOfKinds(field) {
 		known := s.losses.forgotten[name]
-		if last, has := known.Undeleted.End(); has && known.Until == 0 && (!ends || last > end) {
-			end, ends = last, true
+		if last, has := known.Undeleted.End(); has && known.Until == 0 {
+			see(name, last)
 		}
 	}
 	var newest retention.Value // that has expired
@@ -132,20 +144,11 @@ func (s *State) lastGone(field series.Series, kinds []*record) (end int64, ends 
 		if value.Outlasts(newest) && value.T < r.keepFrom {
 			newest = value
 		}
-		last, has := undeleted.End()
-		if has && !value.Within(last, math.MaxInt64) && (!ends || last > end) && !s.hasAgain(r, undeleted[len(undeleted)-1]) {
-			end, ends = last, true
+		if last, has := undeleted.End(); has && !value.Within(last, math.MaxInt64) {
+			see(r.series(), last)
 		}
 	}
 	return end, ends && !newest.Outlasts(retention.Value{Has: true, T: end})
-}
-
-// hasAgain reports whether a series has been given a lost span's points again, once its cut-off had gone back.
-func (s *State) hasAgain(r *record, lost retention.Span) bool {
-	t := lost.First
-	return t >= r.keepFrom && (r.head.Holds(t, t, 0, math.MaxUint64) || r.hasRun(t, t, func(run run) bool {
-		return run.First == t && run.file.live() && r.shows(run, t, t, math.MaxUint64)
-	}))
 }
 
 // mayHoldPast reports whether a series has a value from before a time, or could be given one.

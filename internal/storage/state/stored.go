@@ -66,6 +66,8 @@ type Counters struct {
 	ReopenedTo   int64  `msg:",omitempty"` // all such times are before this
 	SparesSince  uint64 `msg:",omitempty"` // the first Retain that Spares
 	LossesSince  uint64 `msg:",omitempty"` // the KeepLosses
+	LastAwaited  uint64 `msg:",omitempty"` // the last entry after which a lost point's return would change a spared value
+	AwaitedTo    int64  `msg:",omitempty"` // no such point is later
 }
 
 // Adoption is how far the latest restore has come.

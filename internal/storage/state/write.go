@@ -127,9 +127,6 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if brought != nil {
 		s.keepStrings(brought, sv.receipt)
 	}
-	if w.Carries {
-		s.doubtWritten()
-	}
 	if w.Carries && len(sv.receipt.TooOld) > 0 {
 		s.spareTooOld(w.By, sv.receipt.TooOld, cmp.Or(brought, sv.spelt))
 	}
@@ -254,6 +251,7 @@ const freeLatePoints = 64
 // countInHead adds points at ascending times to the head's counters.
 func (s *State) countInHead(r *record, t []int64) {
 	s.HeadPoints += int64(len(t))
+	s.noteAdded(t[0], r)
 	if t[0] <= s.SealedLast && t[0] <= r.device.sealedLast {
 		s.countLate(r, t)
 	}
