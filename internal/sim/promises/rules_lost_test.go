@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/backups"
@@ -177,6 +178,34 @@ func TestAnUpgradeKeepsTheStatisticsThatHaveNoPoints(t *testing.T) {
 			r.applyRules(chainRules)
 			r.settlesAt(sumsOf(0), sumsAt(shortWindow, 0, 9))
 			r.Must(r.hasPoints(sumsOf(1), sumsAt(shortWindow, 0, 6))())
+		})
+	})
+}
+
+// A standby's clock stands in 1970 while its backup holds expiry back. A lone node must not take the present for a jump.
+func TestALoneStandbyExpiresHeldPointsAfterItsPromotion(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		var past storeHistory
+		made := simulate(seed, []int{1}, func(r *rig) {
+			r.putHours(0, 3)
+			r.applyRulesAs(access.Grant{Name: "gone", Admin: true, Expires: sim.Epoch}, chainRules)
+			r.keepPlant(time.Hour)
+			past.backUp(r, false)
+		})
+		if made.Err != nil {
+			return made
+		}
+		return simulate(seed+1<<20, []int{1}, func(r *rig) {
+			r.Sleep(time.Minute)
+			r.followAll(past)
+			(&secondSite{rig: r}).promote()
+			if len(r.topology().Suspended) > 0 {
+				r.Must(r.changeRules(r.Any(), admin.RetentionChange{Resume: true}))
+			}
+			r.applyRules(chainRules)
+			r.Await(3*time.Minute, r.hasPoints("a", nil))
+			r.Must(r.hasPoints("a_sum", sumsAt(shortWindow, 0, 3))())
 		})
 	})
 }

@@ -47,6 +47,9 @@ func (r *replica) askClocksOf(ctx context.Context, voters []cluster.NodeID) (agr
 // of the clocks require, so one that jumps ahead deletes nothing.
 func (r *replica) expiryTime(now agreedTime, logged []state.Rule) int64 {
 	reached, shortest := logTime(logged)
+	if reached == cluster.HeldClock { // which tells no time
+		reached = math.MinInt64
+	}
 	at := max(now.earliest, min(reached, now.latest)) // a silent clock may have helped the log that far
 	if status := r.svc.Host.Status(r.group); len(status.Voters) == 1 {
 		at = r.expirer.steady.limit(at, r.svc.Runtime, status.Term, r.svc.Uptimes.advance(r.group, reached), shortest)
