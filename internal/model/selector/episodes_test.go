@@ -62,7 +62,7 @@ func TestASetReadsEpisodesOnlyWithTheirSources(t *testing.T) {
 				readsSources := !slices.ContainsFunc(fields, func(f string) bool { return !set.Has(series.Series{Name: f, Device: device}) })
 				mustRead := set.Has(episodes) && slices.ContainsFunc(set.selectors, func(sel Selector) bool { return !sel.HasName() && sel.Matches(plain) })
 				switch reads := set.Reads(episodes, alerts); {
-				case set.Reads(plain, alerts) != set.Has(plain), reads && !(readsSources && set.Has(episodes)), mustRead && !reads:
+				case set.Reads(plain, alerts) != set.Has(plain), reads && (!readsSources || !set.Has(episodes)), mustRead && !reads:
 					t.Fatalf("seed %d: %v reads %v: %v", seed, scope, episodes, reads)
 				case reads:
 					shown++

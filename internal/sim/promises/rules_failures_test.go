@@ -176,10 +176,10 @@ func TestPointsWaitAWeekAtMostForTheRuleOfOneWhoIsNoAdmin(t *testing.T) {
 			r.put(field, 0, at, 0, 1)
 			r.applyRulesAs(owner, hourlyRule)
 			r.keepPlant(time.Hour)
-			passDays := func(days time.Duration) {
+			passDays := func(days int) {
 				r.Sleep(2 * time.Minute)
 				for _, m := range r.Machines {
-					m.Process.Skew += days * 24 * time.Hour
+					m.Process.Skew += time.Duration(days) * 24 * time.Hour
 					m.MaxSkew = m.Process.Skew
 				}
 				r.Sleep(2 * time.Minute)
