@@ -63,6 +63,8 @@ type Backend struct {
 	Homes func() cluster.Homes
 	// LacksMarkers, if set, reports that the cluster is known to have a version without stale markers. They are then skipped.
 	LacksMarkers func() bool
+	// CatchUp, which must be set with that, returns once the node knows the version that the cluster had at the call.
+	CatchUp func(context.Context) error
 	// ListsFields is as in write.Way.
 	ListsFields func() bool
 	// Health and Ready return nil, or the reason for a 503.

@@ -148,7 +148,7 @@ func (l *loader) read() error {
 	if err != nil {
 		return err
 	}
-	rows.TakesMarkers = !l.server.LacksMarkers()
+	rows.TakesMarkers = l.server.takesMarkers(l.ctx)
 	for err == nil {
 		var row *chart.Line
 		row, err = rows.Next()

@@ -94,7 +94,7 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 	defer s.contain(new(error)) // net/http then meets the same bug
 	caller, err := s.Guard.checkAgain(c.request, writer, &c.pass)
 	unsure := errors.Is(err, accounts.ErrUnsure)
-	if err != nil && !unsure {
+	if err != nil && !unsure || c.remote.version != 0 && s.LacksMarkers() { // see takesMarkers, which may wait
 		return false
 	}
 	text := x.Body
@@ -127,7 +127,7 @@ func (c *poster) serve(x socket.Exchange) (taken bool) {
 	if c.text = text; c.remote.version == 0 {
 		p.setLines(lines{text, opts})
 	} else {
-		c.remote.data, c.remote.markers = text, !s.LacksMarkers()
+		c.remote.data, c.remote.markers = text, true
 		p.setMessage(&c.remote)
 	}
 	if unsure {

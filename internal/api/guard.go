@@ -135,7 +135,7 @@ func (g *Guard) whileValid(r *http.Request, needs role) func() error {
 		}
 		_, err := g.admit(r, needs)
 		if err != nil && asFailure(err).status == http.StatusUnauthorized {
-			return err
+			return asFailure(err)
 		}
 		checked = time.Now()
 		return nil

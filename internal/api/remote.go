@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 
@@ -88,11 +89,12 @@ func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, 
 		return err
 	}
 	defer in.close()
-	in.req.Cost, in.post, m.scope, m.markers = writeCost(r), p, w.caller.Writable, !s.LacksMarkers()
+	in.req.Cost, in.post, m.scope = writeCost(r), p, w.caller.Writable
 	if m.data, err = s.readSnappy(ctx, in, r.ContentLength); err != nil {
 		return err
 	}
 	defer recycled.Put(m.data)
+	m.markers = s.takesMarkers(ctx)
 
 	err = errSprawls
 	if len(m.data) <= wholeBytes {
@@ -104,6 +106,18 @@ func (s *server) writeRemote(ctx context.Context, w *response, r *http.Request, 
 		err = s.storeLarge(ctx, &in.lease, &m, p)
 	}
 	return m.answer(w, p, err)
+}
+
+// takesMarkers says no only if the cluster has just said so, as this node may have missed the rise of its version. In doubt
+// they are parsed, and the write fails if they cannot be stored.
+func (s *server) takesMarkers(ctx context.Context) bool {
+	if !s.LacksMarkers() {
+		return true
+	}
+	const patience = 2 * time.Second
+	ctx, cancel := s.Runtime.WithTimeout(context.WithoutCancel(ctx), patience) // a sender may leave without waiting
+	defer cancel()
+	return s.CatchUp(ctx) != nil || !s.LacksMarkers()
 }
 
 // answer is for a post that has ended.

@@ -81,10 +81,11 @@ func (s *server) replace(w *response, r *http.Request) error {
 	if err != nil {
 		return orBadRequest(err, "body")
 	}
-	rows.TakesMarkers = !s.LacksMarkers()
+	rows.TakesMarkers = s.takesMarkers(ctx)
+	allowed := s.Guard.whileValid(r, admin)
 	asked.Next = func() (*chart.Line, series.Type, error) {
 		row, err := nextReplacing(rows, in)
-		return row, rows.Type, err
+		return row, rows.Type, cmp.Or(allowed(), err)
 	}
 	asked.Record = func(scope *chart.Scope) func(error) { return s.recordReplacement(r, scope) }
 	done, err := s.Replace(ctx, asked, min(s.MemoryBytes/4, bulkPartPoints*batch.BytesPerPoint))

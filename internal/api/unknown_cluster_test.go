@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"math"
 	"strings"
 	"sync/atomic"
@@ -11,7 +12,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 )
 
-func TestANodeKeepsStaleMarkersUntilItKnowsItsCluster(t *testing.T) {
+// markedWrite has a point, a stale marker and a value that is refused.
+func markedWrite(t *testing.T) string {
 	request := prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
 		Labels:  []prompb.Label{{Name: "__name__", Value: "up"}},
 		Samples: []prompb.Sample{{Timestamp: 1, Value: 1}, {Timestamp: 2, Value: math.Float64frombits(value.StaleNaN)}, {Timestamp: 3, Value: math.Inf(1)}},
@@ -20,12 +22,30 @@ func TestANodeKeepsStaleMarkersUntilItKnowsItsCluster(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	body := string(snappy.Encode(nil, message))
+	return string(snappy.Encode(nil, message))
+}
+
+func TestANodeAsksForTheVersionBeforeItSkipsAStaleMarker(t *testing.T) {
+	for risen, stored := range map[bool]int{false: 1, true: 2} {
+		var asked atomic.Bool
+		h := startAsNode(t, Config{}, func(b *Backend) {
+			b.LacksMarkers = func() bool { return !risen || !asked.Load() }
+			b.CatchUp = func(context.Context) error { asked.Store(true); return nil }
+		})
+		if h.want(h.do("POST /api/v1/write", markedWrite(t)), 400, `"refused_count":1`); h.count() != stored {
+			t.Errorf("%d points and markers are stored, want %d", h.count(), stored)
+		}
+	}
+}
+
+func TestANodeKeepsStaleMarkersUntilItKnowsItsCluster(t *testing.T) {
+	body := markedWrite(t)
 	for _, old := range []bool{false, true} {
 		var joined atomic.Bool
 		h := startAsNode(t, Config{}, func(b *Backend) {
 			failing(nil, &joined)(b)
 			b.LacksMarkers = func() bool { return old && joined.Load() }
+			b.CatchUp = func(context.Context) error { return nil }
 		})
 		h.want(h.do("POST /api/v1/write", body), 503)
 		h.want(h.sendAndClose("POST /api/v1/write", "", body), 503)

@@ -264,8 +264,8 @@ func TestARevokedTokensOpenStreamsEnd(t *testing.T) {
 	s.asRoot("token", "revoke", "leaver")
 	time.Sleep(time.Second)                                                                                             // a stream's token is checked now and then
 	_ = errors.Join(rows.WritePoints(series.Series{Name: "y"}, []int64{2}, []float64{2}), rows.Close(), sender.Close()) // the node may have hung up
-	if got := <-status; got == http.StatusNoContent {
-		t.Error("a bulk write that went on after the revocation was stored")
+	if got := <-status; got != http.StatusUnauthorized && got != 0 {
+		t.Errorf("a bulk write that went on after the revocation got %d", got)
 	}
 	if read, err := io.Copy(io.Discard, export.Body); err == nil {
 		t.Errorf("an export went on to its end, after %d bytes", read)

@@ -47,16 +47,20 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 
 func serveFold[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, spec fold.Spec, answer func(context.Context, *folding) (*Answer, error)) (*Answer, error) {
 	return serve(ctx, gw, scope, func(ctx context.Context, q *query) (*Answer, error) {
-		spec.Uncut = !q.topo.Has(cluster.Version7)
+		cuts, err := q.hadAlready(ctx, cluster.Version7)
+		if err != nil {
+			return nil, err
+		}
+		spec.Uncut = !cuts
 		plan, err := fold.NewPlan(&spec)
 		switch {
 		case err != nil:
 			return nil, cluster.Errorf(cluster.BadRequest, "functions: %v", err)
 		case scope.Empty():
 			return nil, cluster.Errorf(cluster.BadRequest, "series: name at least one")
-		case plan.HasCoverage() && !q.topo.Has(cluster.Version7):
+		case plan.HasCoverage() && !cuts:
 			return nil, cluster.Errorf(cluster.BadRequest, "functions: coverage needs cluster version %d: finish the upgrade first", cluster.Version7)
-		case plan.HasAngles() && !q.topo.Has(cluster.Version7):
+		case plan.HasAngles() && !cuts:
 			return nil, cluster.Errorf(cluster.BadRequest, "functions: mean_angle needs cluster version %d: finish the upgrade first", cluster.Version7)
 		}
 		if err := checkLinesCanBeCut(plan); err != nil {

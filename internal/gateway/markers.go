@@ -19,7 +19,7 @@ func refuseMarkers(scope *chart.Scope) error {
 func (q *query) checkMarkers() error {
 	switch {
 	case !q.scope.NamesMarkers():
-	case !q.topo.Has(cluster.Version7):
+	case !q.has(cluster.Version7):
 		return cluster.Errorf(cluster.BadRequest, "type: the cluster stores stale markers only once its upgrade is complete")
 	case len(q.scope.Derived) > 0:
 		return cluster.Errorf(cluster.BadRequest, "type: an export of stale markers takes no formula")

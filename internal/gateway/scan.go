@@ -133,7 +133,7 @@ func (q *query) newScanning(ctx context.Context, items []*scan.Item) (*scanning,
 		if q.has(cluster.Version8) {
 			it.MakePointwise()
 		}
-		it.Limit(with, q.metadata, q.topo.Has(cluster.Version7))
+		it.Limit(with, q.metadata, q.has(cluster.Version7))
 	}
 	q.spared = q.spared || scan.NeedCarries(items)
 	return s, with, err

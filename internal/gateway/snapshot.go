@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -111,9 +112,18 @@ func (q *query) openSnapshot(ctx context.Context) error {
 	}
 	q.cut, q.generation, q.metadata, q.version = s.cut, s.generation, metadata, s.version
 	if s.version == 0 {
-		q.version = min(q.topo.InUse(), cluster.Version7)
+		q.version = min(cmp.Or(q.topo.RaisedFrom, q.topo.InUse()), cluster.Version7)
 	}
 	return nil
+}
+
+// hadAlready is has before the query is admitted. It opens the snapshot early unless the node knows the answer.
+func (q *query) hadAlready(ctx context.Context, v cluster.Version) (bool, error) {
+	if q.scope.Snapshot == "" && q.cut == nil && q.topo.Has(v) || q.topo.Has(cluster.Version8) && cmp.Or(q.topo.RaisedFrom, cluster.Version7) >= v {
+		return true, nil
+	}
+	err := q.openSnapshot(ctx)
+	return q.has(v), err
 }
 
 // has reports whether the cluster had a version at the query's snapshot, which must be open. What a request means goes by
@@ -143,7 +153,8 @@ func (q *query) namedSnapshot(ctx context.Context) (s snapshot, err error) {
 		return q.snapshot(), nil
 	}
 	s, err = decodeToken(q.scope.Snapshot, q.topo)
-	if err != nil || s.isTaken(q.gw.cfg.Control.KnownCut(), q.topo) {
+	// A token without a version goes by the topology, in which this node may have missed a rise.
+	if err != nil || s.isTaken(q.gw.cfg.Control.KnownCut(), q.topo) && q.topo.Has(cluster.Version7) {
 		return s, err
 	}
 	latest, then, err := q.readCut(ctx)

@@ -4041,100 +4041,104 @@ func (z *StoreToken) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(41)
-	var zb0001Mask uint64 /* 41 bits */
+	zb0001Len := uint32(42)
+	var zb0001Mask uint64 /* 42 bits */
 	_ = zb0001Mask
-	if z.RestoredRules == nil {
+	if z.RaisedFrom == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x2000
+		zb0001Mask |= 0x200
 	}
-	if z.RuleOriginsKnown == false {
+	if z.RestoredRules == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000
 	}
-	if z.RestoreEndedBy == 0 {
+	if z.RuleOriginsKnown == false {
 		zb0001Len--
 		zb0001Mask |= 0x8000
 	}
+	if z.RestoreEndedBy == 0 {
+		zb0001Len--
+		zb0001Mask |= 0x10000
+	}
 	if z.Cells == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000
+		zb0001Mask |= 0x200000
 	}
 	if z.RetentionResets == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400000
+		zb0001Mask |= 0x800000
 	}
 	if z.Revocations == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x800000
+		zb0001Mask |= 0x1000000
 	}
 	if z.OwnBackups == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000
+		zb0001Mask |= 0x2000000
 	}
 	if z.BackupLine == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x2000000
+		zb0001Mask |= 0x4000000
 	}
 	if z.BackupAddrs == nil {
 		zb0001Len--
-		zb0001Mask |= 0x4000000
+		zb0001Mask |= 0x8000000
 	}
 	if z.StoreTokens == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000
+		zb0001Mask |= 0x10000000
 	}
 	if z.Offload == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000000
+		zb0001Mask |= 0x20000000
 	}
 	if z.YieldedAt == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x20000000
+		zb0001Mask |= 0x40000000
 	}
 	if z.Standby == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000000
+		zb0001Mask |= 0x80000000
 	}
 	if z.LeftBehind == "" {
 		zb0001Len--
-		zb0001Mask |= 0x80000000
+		zb0001Mask |= 0x100000000
 	}
 	if z.Lockout == nil {
 		zb0001Len--
-		zb0001Mask |= 0x100000000
+		zb0001Mask |= 0x200000000
 	}
 	if z.Baton == nil {
 		zb0001Len--
-		zb0001Mask |= 0x200000000
+		zb0001Mask |= 0x400000000
 	}
 	if z.BlindBaton == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x400000000
+		zb0001Mask |= 0x800000000
 	}
 	if z.StepClock == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x800000000
+		zb0001Mask |= 0x1000000000
 	}
 	if z.Renames == nil {
 		zb0001Len--
-		zb0001Mask |= 0x1000000000
+		zb0001Mask |= 0x2000000000
 	}
 	if z.Reigns == nil {
 		zb0001Len--
-		zb0001Mask |= 0x2000000000
+		zb0001Mask |= 0x4000000000
 	}
 	if z.OverrideClock == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x4000000000
+		zb0001Mask |= 0x8000000000
 	}
 	if z.Metadata == nil {
 		zb0001Len--
-		zb0001Mask |= 0x8000000000
+		zb0001Mask |= 0x10000000000
 	}
 	if z.HasRules == false {
 		zb0001Len--
-		zb0001Mask |= 0x10000000000
+		zb0001Mask |= 0x20000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4202,6 +4206,11 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "ClusterVersion"
 		o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint16(o, uint16(z.ClusterVersion))
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "RaisedFrom"
+			o = append(o, 0xaa, 0x52, 0x61, 0x69, 0x73, 0x65, 0x64, 0x46, 0x72, 0x6f, 0x6d)
+			o = msgp.AppendUint16(o, uint16(z.RaisedFrom))
+		}
 		// string "HoldVersion"
 		o = append(o, 0xab, 0x48, 0x6f, 0x6c, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendBool(o, z.HoldVersion)
@@ -4232,7 +4241,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "LastBackup"
 		o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
 		o = msgp.AppendInt64(o, z.LastBackup)
-		if (zb0001Mask & 0x2000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "RestoredRules"
 			o = append(o, 0xad, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64, 0x52, 0x75, 0x6c, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.RestoredRules)))
@@ -4246,12 +4255,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendInt64(o, z.RestoredRules[za0006].KeepNanos)
 			}
 		}
-		if (zb0001Mask & 0x4000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "RuleOriginsKnown"
 			o = append(o, 0xb0, 0x52, 0x75, 0x6c, 0x65, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e, 0x73, 0x4b, 0x6e, 0x6f, 0x77, 0x6e)
 			o = msgp.AppendBool(o, z.RuleOriginsKnown)
 		}
-		if (zb0001Mask & 0x8000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "RestoreEndedBy"
 			o = append(o, 0xae, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x45, 0x6e, 0x64, 0x65, 0x64, 0x42, 0x79)
 			o = msgp.AppendUint64(o, z.RestoreEndedBy)
@@ -4271,7 +4280,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "Splitting"
 		o = append(o, 0xa9, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x74, 0x69, 0x6e, 0x67)
 		o = msgp.AppendBool(o, z.Splitting)
-		if (zb0001Mask & 0x100000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000) == 0 { // if not omitted
 			// string "Cells"
 			o = append(o, 0xa5, 0x43, 0x65, 0x6c, 0x6c, 0x73)
 			if z.Cells == nil {
@@ -4287,17 +4296,17 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "FormerRetention"
 		o = append(o, 0xaf, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
 		o = msgp.AppendUint16(o, uint16(z.FormerRetention))
-		if (zb0001Mask & 0x400000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000) == 0 { // if not omitted
 			// string "RetentionResets"
 			o = append(o, 0xaf, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e, 0x52, 0x65, 0x73, 0x65, 0x74, 0x73)
 			o = msgp.AppendUint64(o, z.RetentionResets)
 		}
-		if (zb0001Mask & 0x800000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
 			// string "Revocations"
 			o = append(o, 0xab, 0x52, 0x65, 0x76, 0x6f, 0x63, 0x61, 0x74, 0x69, 0x6f, 0x6e, 0x73)
 			o = msgp.AppendUint64(o, z.Revocations)
 		}
-		if (zb0001Mask & 0x1000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
 			// string "OwnBackups"
 			o = append(o, 0xaa, 0x4f, 0x77, 0x6e, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OwnBackups)))
@@ -4305,12 +4314,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.OwnBackups[za0008])
 			}
 		}
-		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "BackupLine"
 			o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x4c, 0x69, 0x6e, 0x65)
 			o = msgp.AppendUint32(o, z.BackupLine)
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "BackupAddrs"
 			o = append(o, 0xab, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x41, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BackupAddrs)))
@@ -4318,7 +4327,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.BackupAddrs[za0009])
 			}
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "StoreTokens"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StoreTokens)))
@@ -4330,7 +4339,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Offload"
 			o = append(o, 0xa7, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
 			if z.Offload == nil {
@@ -4343,12 +4352,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "YieldedAt"
 			o = append(o, 0xa9, 0x59, 0x69, 0x65, 0x6c, 0x64, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, z.YieldedAt)
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Standby"
 			o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x62, 0x79)
 			if z.Standby == nil {
@@ -4361,12 +4370,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "LeftBehind"
 			o = append(o, 0xaa, 0x4c, 0x65, 0x66, 0x74, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
 			o = msgp.AppendString(o, z.LeftBehind)
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "Lockout"
 			o = append(o, 0xa7, 0x4c, 0x6f, 0x63, 0x6b, 0x6f, 0x75, 0x74)
 			if z.Lockout == nil {
@@ -4381,7 +4390,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Lockout.Over)
 			}
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Baton"
 			o = append(o, 0xa5, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			if z.Baton == nil {
@@ -4399,17 +4408,17 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Baton.Renewals)
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "BlindBaton"
 			o = append(o, 0xaa, 0x42, 0x6c, 0x69, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BlindBaton)
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "StepClock"
 			o = append(o, 0xa9, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.StepClock)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "Renames"
 			o = append(o, 0xa7, 0x52, 0x65, 0x6e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Renames)))
@@ -4438,7 +4447,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
@@ -4450,12 +4459,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "OverrideClock"
 			o = append(o, 0xad, 0x4f, 0x76, 0x65, 0x72, 0x72, 0x69, 0x64, 0x65, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.OverrideClock)
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "Metadata"
 			o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x61, 0x64, 0x61, 0x74, 0x61)
 			if z.Metadata == nil {
@@ -4468,7 +4477,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "HasRules"
 			o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x52, 0x75, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.HasRules)
@@ -4634,6 +4643,16 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 				z.ClusterVersion = Version(zb0007)
 			}
+		case "RaisedFrom":
+			{
+				var zb0008 uint16
+				zb0008, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "RaisedFrom")
+					return
+				}
+				z.RaisedFrom = Version(zb0008)
+			}
 		case "HoldVersion":
 			z.HoldVersion, bts, err = msgp.ReadBoolBytes(bts)
 			if err != nil {
@@ -4641,26 +4660,26 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Suspended":
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Suspended")
 				return
 			}
-			if cap(z.Suspended) >= int(zb0008) {
-				z.Suspended = (z.Suspended)[:zb0008]
+			if cap(z.Suspended) >= int(zb0009) {
+				z.Suspended = (z.Suspended)[:zb0009]
 			} else {
-				z.Suspended = make([]RetentionRule, zb0008)
+				z.Suspended = make([]RetentionRule, zb0009)
 			}
 			for za0005 := range z.Suspended {
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0010 uint32
+				zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Suspended", za0005)
 					return
 				}
-				for zb0009 > 0 {
-					zb0009--
+				for zb0010 > 0 {
+					zb0010--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Suspended", za0005)
@@ -4689,14 +4708,14 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Restore":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Restore")
 				return
 			}
-			for zb0010 > 0 {
-				zb0010--
+			for zb0011 > 0 {
+				zb0011--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Restore")
@@ -4736,26 +4755,26 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "RestoredRules":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestoredRules")
 				return
 			}
-			if cap(z.RestoredRules) >= int(zb0011) {
-				z.RestoredRules = (z.RestoredRules)[:zb0011]
+			if cap(z.RestoredRules) >= int(zb0012) {
+				z.RestoredRules = (z.RestoredRules)[:zb0012]
 			} else {
-				z.RestoredRules = make([]RetentionRule, zb0011)
+				z.RestoredRules = make([]RetentionRule, zb0012)
 			}
 			for za0006 := range z.RestoredRules {
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "RestoredRules", za0006)
 					return
 				}
-				for zb0012 > 0 {
-					zb0012--
+				for zb0013 > 0 {
+					zb0013--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "RestoredRules", za0006)
@@ -4796,16 +4815,16 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "SharedBefore":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "SharedBefore")
 				return
 			}
-			if cap(z.SharedBefore) >= int(zb0013) {
-				z.SharedBefore = (z.SharedBefore)[:zb0013]
+			if cap(z.SharedBefore) >= int(zb0014) {
+				z.SharedBefore = (z.SharedBefore)[:zb0014]
 			} else {
-				z.SharedBefore = make([]int64, zb0013)
+				z.SharedBefore = make([]int64, zb0014)
 			}
 			for za0007 := range z.SharedBefore {
 				z.SharedBefore[za0007], bts, err = msgp.ReadInt64Bytes(bts)
@@ -4851,13 +4870,13 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 		case "FormerRetention":
 			{
-				var zb0014 uint16
-				zb0014, bts, err = msgp.ReadUint16Bytes(bts)
+				var zb0015 uint16
+				zb0015, bts, err = msgp.ReadUint16Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "FormerRetention")
 					return
 				}
-				z.FormerRetention = Version(zb0014)
+				z.FormerRetention = Version(zb0015)
 			}
 		case "RetentionResets":
 			z.RetentionResets, bts, err = msgp.ReadUint64Bytes(bts)
@@ -4872,16 +4891,16 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "OwnBackups":
-			var zb0015 uint32
-			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "OwnBackups")
 				return
 			}
-			if cap(z.OwnBackups) >= int(zb0015) {
-				z.OwnBackups = (z.OwnBackups)[:zb0015]
+			if cap(z.OwnBackups) >= int(zb0016) {
+				z.OwnBackups = (z.OwnBackups)[:zb0016]
 			} else {
-				z.OwnBackups = make([]string, zb0015)
+				z.OwnBackups = make([]string, zb0016)
 			}
 			for za0008 := range z.OwnBackups {
 				z.OwnBackups[za0008], bts, err = msgp.ReadStringBytes(bts)
@@ -4897,16 +4916,16 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "BackupAddrs":
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BackupAddrs")
 				return
 			}
-			if cap(z.BackupAddrs) >= int(zb0016) {
-				z.BackupAddrs = (z.BackupAddrs)[:zb0016]
+			if cap(z.BackupAddrs) >= int(zb0017) {
+				z.BackupAddrs = (z.BackupAddrs)[:zb0017]
 			} else {
-				z.BackupAddrs = make([]string, zb0016)
+				z.BackupAddrs = make([]string, zb0017)
 			}
 			for za0009 := range z.BackupAddrs {
 				z.BackupAddrs[za0009], bts, err = msgp.ReadStringBytes(bts)
@@ -4916,16 +4935,16 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "StoreTokens":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "StoreTokens")
 				return
 			}
-			if cap(z.StoreTokens) >= int(zb0017) {
-				z.StoreTokens = (z.StoreTokens)[:zb0017]
+			if cap(z.StoreTokens) >= int(zb0018) {
+				z.StoreTokens = (z.StoreTokens)[:zb0018]
 			} else {
-				z.StoreTokens = make([]StoreToken, zb0017)
+				z.StoreTokens = make([]StoreToken, zb0018)
 			}
 			for za0010 := range z.StoreTokens {
 				bts, err = z.StoreTokens[za0010].UnmarshalMsg(bts)
@@ -4991,14 +5010,14 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Lockout == nil {
 					z.Lockout = new(Lockout)
 				}
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lockout")
 					return
 				}
-				for zb0018 > 0 {
-					zb0018--
+				for zb0019 > 0 {
+					zb0019--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Lockout")
@@ -5037,14 +5056,14 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if z.Baton == nil {
 					z.Baton = new(Baton)
 				}
-				var zb0019 uint32
-				zb0019, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Baton")
 					return
 				}
-				for zb0019 > 0 {
-					zb0019--
+				for zb0020 > 0 {
+					zb0020--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Baton")
@@ -5091,26 +5110,26 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Renames":
-			var zb0020 uint32
-			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Renames")
 				return
 			}
-			if cap(z.Renames) >= int(zb0020) {
-				z.Renames = (z.Renames)[:zb0020]
+			if cap(z.Renames) >= int(zb0021) {
+				z.Renames = (z.Renames)[:zb0021]
 			} else {
-				z.Renames = make([]Rename, zb0020)
+				z.Renames = make([]Rename, zb0021)
 			}
 			for za0011 := range z.Renames {
-				var zb0021 uint32
-				zb0021, bts, err = msgp.ReadMapHeaderBytes(bts)
+				var zb0022 uint32
+				zb0022, bts, err = msgp.ReadMapHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Renames", za0011)
 					return
 				}
-				for zb0021 > 0 {
-					zb0021--
+				for zb0022 > 0 {
+					zb0022--
 					field, bts, err = msgp.ReadMapKeyZC(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Renames", za0011)
@@ -5139,16 +5158,16 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Reigns":
-			var zb0022 uint32
-			zb0022, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0023 uint32
+			zb0023, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reigns")
 				return
 			}
-			if cap(z.Reigns) >= int(zb0022) {
-				z.Reigns = (z.Reigns)[:zb0022]
+			if cap(z.Reigns) >= int(zb0023) {
+				z.Reigns = (z.Reigns)[:zb0023]
 			} else {
-				z.Reigns = make([]Reign, zb0022)
+				z.Reigns = make([]Reign, zb0023)
 			}
 			for za0012 := range z.Reigns {
 				bts, err = z.Reigns[za0012].UnmarshalMsg(bts)
@@ -5216,7 +5235,7 @@ func (z *Topology) Msgsize() (s int) {
 	for za0004 := range z.Exceptions {
 		s += z.Exceptions[za0004].Msgsize()
 	}
-	s += 15 + msgp.Uint16Size + 12 + msgp.BoolSize + 10 + msgp.ArrayHeaderSize
+	s += 15 + msgp.Uint16Size + 11 + msgp.Uint16Size + 12 + msgp.BoolSize + 10 + msgp.ArrayHeaderSize
 	for za0005 := range z.Suspended {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0005].Selector) + 10 + msgp.Int64Size
 	}

@@ -18,6 +18,9 @@ func (t *Topology) Raise(v Version) {
 			t.Cells.Away = nil
 		}
 	}
+	if !t.Has(Version8) && v >= Version8 {
+		t.RaisedFrom = t.InUse()
+	}
 	t.FormerRetention, t.ClusterVersion = t.FormerReading(), v
 }
 

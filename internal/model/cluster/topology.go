@@ -77,7 +77,9 @@ type Topology struct {
 	Exceptions []Exception // by group and window; replace the list rather than change it
 
 	ClusterVersion Version // read it with InUse or Has
-	HoldVersion    bool    // an operator keeps it from rising, so that nodes can go back to an older release
+	// RaisedFrom is the version that the cluster had before it reached Version8, if it ever had an earlier one.
+	RaisedFrom  Version `msg:",omitempty"`
+	HoldVersion bool    // an operator keeps it from rising, so that nodes can go back to an older release
 
 	Suspended  []RetentionRule // by a restore or an override, until an operator resumes them
 	Restore    Restore

@@ -105,6 +105,10 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 				t := n.Control.Topology()
 				return t != nil && !t.Has(cluster.Version7)
 			},
+			CatchUp: func(ctx context.Context) error {
+				_, err := n.Control.ReadCut(ctx)
+				return err
+			},
 			ListsFields: func() bool {
 				t := n.Control.Topology()
 				return t != nil && t.Has(cluster.Version7)
