@@ -18,5 +18,5 @@ mutant group-by-all query/plan/group.go 'seen && other != value {' 'seen && othe
 mutant tag-elsewhere api/influxql/texts.go 'if len(found) == 0 {' 'if len(found) >= 0 {' ./internal/e2e -run AnAdHocFilter
 mutant count-masks storage/state/count.go 'if holes.Masked() {' 'if false {' ./internal/storage/state -run Model
 mutant lines-enders-generation query/worker/fold_home.go 'sel.Generation = h.at.Generation' 'sel.Generation = 0' ./internal/sim/promises -run AfterDevicesHaveMoved
-mutant totals-twins-unlisted gateway/fold_devices.go '|| !bringTwins(scope.Selectors, labels)' '' ./internal/gateway -run MergedOrParted
+mutant totals-twins-unlisted gateway/fold_devices.go ' && bringTwins(scope.Selectors, labels)' '' ./internal/gateway -run MergedOrParted
 mutant totals-label-sets sampling/fold/devices_quick.go 'names != usual ||' 'usual == 1<<63 ||' ./internal/sampling/fold -run PlainDefinitions
