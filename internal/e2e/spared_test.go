@@ -83,3 +83,19 @@ func TestAConditionalFormulaHoldsAfterItsPointHasExpired(t *testing.T) {
 	})
 	s.wantText(s.answerTo("/api/v1/states", request), `"v":[5]`)
 }
+
+// The mode's last expired point is spared, and lies at the time of a reading that is kept.
+func TestASparedValuePassesNoConditionOnPoints(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	ago := func(hours int) int64 { return now.Add(-time.Duration(hours) * time.Hour).UnixNano() }
+	s.write(fmt.Sprintf("m p=10,mode=\"RUN\" %d\nm p=20,mode=\"RUN\" %d\nm p=30,mode=\"RUN\" %d", ago(100), ago(2), ago(1)))
+	s.shardline("admin", "retention", "--match", "mode", "--keep", "2d", "--yes")
+	s.await("the expiry", time.Minute, func() bool {
+		return strings.Contains(s.answerTo("/api/v1/aggregate", `{"series": ["mode"], "functions": ["count"]}`), `"count":[2]`)
+	})
+	for function, want := range map[string]string{"count": "[2]", "increase": "[10]", "energy": "[25]"} {
+		request := `{"series": ["{_measurement='m'}"], "fields": ["p"], "where": "mode = 'RUN'", "functions": ["` + function + `"]}`
+		s.wantText(s.answerTo("/api/v1/aggregate", request), `"`+function+`":`+want)
+	}
+}

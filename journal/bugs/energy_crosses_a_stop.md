@@ -1,7 +1,7 @@
 # A formula's value began only at a point, and its lines ignored where it stopped
 
 State: fixed
-Covers: availability_ends_at_first_lull, late_point_leaves_episode_open, or_alert_needs_both_sensors
+Covers: availability_ends_at_first_lull, late_point_leaves_episode_open, or_alert_needs_both_sensors, spared_text_passes_where
 
 **Found by** testers of release 0.7.0, on real nodes.
 
@@ -12,4 +12,6 @@ An alert on `gearbox > 90 OR generator > 90` stayed shut once one sensor had die
 
 **Fix.** From cluster version 8 on, the value is a function of the values that hold. InfluxQL's `integral` under `previous()` goes the same way. The screen of alerts no longer takes a device for quiet because it lacks a field that the condition can do without.
 
-**Tests.** `TestADerivedValueGoesByTheValuesThatHold`, `TestTotalsOfStoredSeriesCountOnlyUnderTheirCondition`, `TestATokenKeepsItsRuleForFormulasAcrossTheUpgrade`, `TestAnAlertGoesByOneSideOfAnOr` and `TestAnEpisodeEndsWhereItsFormulaHasNoValue`.
+**A bug of the fix.** Lines now ask for carries, and so get spared values. A tester found that an aggregate's own `where` then took a spared text for a point at its time. Such an input now reads no spared value.
+
+**Tests.** `TestASparedValuePassesNoConditionOnPoints`, `TestADerivedValueGoesByTheValuesThatHold`, `TestTotalsOfStoredSeriesCountOnlyUnderTheirCondition`, `TestATokenKeepsItsRuleForFormulasAcrossTheUpgrade`, `TestAnAlertGoesByOneSideOfAnOr` and `TestAnEpisodeEndsWhereItsFormulaHasNoValue`.

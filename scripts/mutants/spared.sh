@@ -19,3 +19,4 @@ mutant spared-standby backup/spared.go 'Mirror: true' 'Mirror: false' ./internal
 mutant spared-standby-due backup/spared.go 'err != nil || clock == 0' 'true' ./internal/sim/promises -run AStandbySparesWhatFellDue
 mutant spared-rename-due storage/leaders/rename.go 'Mirror: true, Clock: pick.Clock' 'Mirror: true' ./internal/sim/promises -run ARenameLeavesNoDue
 mutant spared-look-up api/lookup.go 'params.Get("held")' 'params.Get("kept")' ./internal/e2e -run LookUpsForHeldValues
+mutant spared-at-its-time query/scan/source.go 'origins[input].sameTime {' 'origins[input].sameTime && false {' ./internal/e2e -run SparedValuePassesNoCondition

@@ -78,12 +78,12 @@ func (l *Lasts) Carried(all Sources, line *Line, t int64, every bool) []derive.C
 // atLastPoint finds the carries of the inputs that are AtPoints, given that of the stored line itself. It reports whether it knows them.
 func (l *Lasts) atLastPoint(carried []derive.Carry, all Sources, line *Line) (whole bool) {
 	whole = true
-	for i, name := range line.Inputs {
+	for i := range line.Inputs {
 		if !line.Item.Inputs[i].AtPoints {
 			continue
 		}
 		if own := carried[int(line.Item.Expr[0].Number)]; own.Has {
-			if whole = l.between(&carried[i], all[name], own.T, own.T+1) && whole; carried[i].T != own.T {
+			if whole = l.between(&carried[i], all.ofInput(line, i), own.T, own.T+1) && whole; carried[i].T != own.T {
 				carried[i] = derive.Carry{}
 			}
 		}

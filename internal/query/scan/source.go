@@ -57,6 +57,15 @@ func (s Stored) sparedIn(first, last int64) derive.Carry {
 	return s.spared
 }
 
+// ofInput returns what an input of a line reads. One that takes only a point at a row's very time has no spared value, which is no point.
+func (all Sources) ofInput(l *Line, input int) Stored {
+	stored := all[l.Inputs[input]]
+	if l.Item.origins[input].sameTime {
+		stored.spared = derive.Carry{}
+	}
+	return stored
+}
+
 // AddSpared takes a group's spared values.
 func (all Sources) AddSpared(values []retention.Spared) {
 	for _, one := range values {

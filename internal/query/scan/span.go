@@ -121,9 +121,9 @@ func (all Sources) seams(l *Line, first, last int64) []int64 {
 
 func (all Sources) span(l *Line, first, last int64) *Span {
 	s := &Span{Line: l, First: first, Last: last, sources: make([][]*Source, len(l.Inputs))}
-	for i, name := range l.Inputs {
-		s.sources[i] = within(all[name].Sources, first, last)
-		s.spared = append(s.spared, all[name].sparedIn(first, last))
+	for i := range l.Inputs {
+		stored := all.ofInput(l, i)
+		s.sources[i], s.spared = within(stored.Sources, first, last), append(s.spared, stored.sparedIn(first, last))
 	}
 	for _, e := range all.enders(l) {
 		sources, spared := within(all[e.name].Sources, first, last), all[e.name].sparedIn(first, last)

@@ -63,7 +63,9 @@ func (a Answer) addLine(l *chart.Line) {
 
 func (a Answer) addWindow(s series.Series, key string, functions chart.Functions, w *chart.Window) {
 	a.add(s, key, w.T)
-	a.add(s, "count", w.Count)
+	if functions.Has(chart.Count) {
+		a.add(s, "count", w.Count)
+	}
 	for f := range (functions &^ chart.SetOf(chart.Count)).All() {
 		if a.addValues(s, f.String(), w.Results[f].V); f.Selects() && w.Count == 0 {
 			a.add(s, f.String()+"_t", null)

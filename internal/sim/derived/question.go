@@ -208,7 +208,7 @@ func (q *Question) functions() chart.Functions {
 	case q.Merged:
 		return chart.SetOf(chart.Coverage)
 	case q.Kind == Energy:
-		return chart.SetOf(chart.Count, chart.Max, chart.Energy)
+		return chart.SetOf(chart.Energy)
 	case q.Kind == Increase:
 		return chart.SetOf(chart.Count, chart.Max, chart.Increase)
 	case q.Kinds != series.OnlyNumbers:
