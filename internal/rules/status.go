@@ -226,13 +226,14 @@ func (s *Service) Alerts(ctx context.Context) (*rule.Alerts, error) {
 	if t := s.Control.Topology(); err == nil && !t.HasRules || !t.Has(cluster.Version7) {
 		return all, nil
 	}
-	c := cmp.Or(s.catalog.Load(), new(catalog)) // it only tells which rules have just been deleted
+	c := cmp.Or(s.catalog.Load(), new(catalog))
 	type found struct {
 		Name string
 		openAlert
 	}
 	var open []found
 	replies, led := s.survey(ctx, true)
+	all.Unevaluated = err != nil || s.missesAlerts(c, caller, replies, led)
 	for g, reply := range replies {
 		if reply == nil || !led[g] && !slices.ContainsFunc(reply.Rules, func(in progress) bool { return in.Until != 0 }) {
 			return nil, cluster.Errorf(cluster.Unavailable, "no replica of group %d that knows its alerts answers", g)

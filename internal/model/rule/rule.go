@@ -161,6 +161,8 @@ type Alerts struct {
 	Open []Open `json:"alerts"`
 	// Until is set if some group's leader did not answer. The list then lacks what has happened since that time.
 	Until int64 `json:"until,omitempty"`
+	// Unevaluated says that the list may be wrong, as a rule that may read the caller's series is not evaluated up to the present.
+	Unevaluated bool `json:"unevaluated,omitempty"`
 }
 
 // Open is an alert that is open for a device.

@@ -17,6 +17,14 @@ func MayOverlap(a, b []Part) bool {
 	return len(a) == 0 || len(b) == 0
 }
 
+// MayOverlap is false only if the set has no series that any of some selectors picks.
+func (set *Set) MayOverlap(texts []string) bool {
+	return slices.ContainsFunc(texts, func(text string) bool {
+		sel, err := Parse(text)
+		return err != nil || slices.ContainsFunc(set.selectors, func(own Selector) bool { return !slices.Concat(sel, own).picksNone() })
+	})
+}
+
 // picksNone reports whether two matchers surely exclude each other. It knows lists of values and prefixes.
 func (sel Selector) picksNone() bool {
 	return slices.ContainsFunc(sel, func(m Matcher) bool {

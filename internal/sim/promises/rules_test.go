@@ -332,10 +332,10 @@ func TestANodeThatIsCutOffPassesNoOldAlertsForCurrentOnes(t *testing.T) {
 			}
 			r.put("a", i, r.wall(), 0, 9)
 			r.Sleep(time.Minute)
-			if all, err := r.listAlerts(r.Machines[2]); err != nil || len(all.Open) != i+1 || all.Until != 0 {
+			if all, err := r.listAlerts(r.Machines[2]); err != nil || len(all.Open) != i+1 || all.Until != 0 || all.Unevaluated {
 				r.World.Failf("the others list %+v, %v", all, err)
 			}
-			if all, err := r.listAlerts(lone); (err != nil) != (i == 0) || err == nil && (len(all.Open) != i || !isNear(all.Until)) {
+			if all, err := r.listAlerts(lone); (err != nil) != (i == 0) || err == nil && (len(all.Open) != i || !isNear(all.Until) || !all.Unevaluated) {
 				r.World.Failf("a node that was cut off at %d lists %+v, %v", cutAt, all, err)
 			}
 			r.Network.Heal()
