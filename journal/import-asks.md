@@ -42,7 +42,18 @@ A tester found those in ordinary files, such as two turbines with three readings
 |---|---|
 | Only the changelog says so | A nightly job does not read it |
 | Ask about every join | Sound files would be refused again, also in a new cluster |
-| **Ask only if the cluster has the column under another reading of the two rows, and not under this one** | Chosen. It costs one look-up, for joined headings alone. A token that only writes cannot make it |
+| **Ask only if the cluster has the column under another reading of the two rows, and not under this one** | Chosen. It costs one look-up, for joined headings alone. A token that only writes cannot make it, and so is asked about each join |
+
+Release 0.7.0 let a caption hold from its own cell on, which is wrong for centred ones, and dropped a third row.
+
+| Option | Outcome |
+|---|---|
+| Find the period of the headings, and give each block the caption within it | Not built. It is one more guess, and fails where devices have other sensors |
+| Ask unless the blocks have one width | Too weak. Centred captions and one more column at the end make equal widths |
+| **One width, and after columns with no caption also the same headings, which those columns lack** | Chosen. Of 400 random tops, none gets another device's name, and all with even blocks that start at their captions load |
+| Join three rows | Not built. Each more row has the same doubts, and a mapping can name the columns |
+
+These questions have no draft, since a pasted `--heading-line 1,2` would store the wrong names. Headings that are distinct still take no captions, as files with a row of groups above them have always loaded so.
 
 ## Zones
 
@@ -57,6 +68,10 @@ A remark gives a zone only if a closed grammar matches all of it. Word lists rem
 
 A title that mentions times is plain only if all its words are on a list, so `Athens time` asks with no list of places. Looking for `dst` inside words was wrong: it is in `Windstärke` and `Südstation`.
 So `ignoredstflag=1` is caught by its shape, as a switch beside a zone with summer time. What remains is a remark on the zone with no sign that we know, which passes for a plain title.
+
+Lists of signs kept missing headings, such as `timelocal` and `datetime_ept`. So the time's own heading now has the opposite list, of the words that say nothing of a clock, and a gap in it costs only a question.
+Titles cannot have such a list, since they hold names of places. There we list each language's word for a time, which a remark on a zone nearly always has: `Suomen aikaa` asks with no word for Finland.
+Words with a common second meaning are left out, such as `tiempo` for the weather and `ore`. A setting with a number, such as `Czas pomiaru: 10 min`, stays plain.
 
 A comment between rows had passed unless it had a word such as `turbine`. Now it passes only if it has nothing but words such as `restarted`.
 A title such as `Turbine: T1` above the table still loads, since the file's name tells its series apart.

@@ -63,7 +63,7 @@ mutant import-whole-title tools/importer/guess/zonetext.go ' && titleGrammar.Mat
 mutant import-whole-heading tools/importer/guess/zonetext.go ' && len(keep(words, isKnown)) == len(words)' ' && len(keep(words, isKnown)) >= 0' ./internal/tools/importer -run KeepsItsFraction
 mutant import-no-summer tools/importer/guess/statedzone.go 'changes && !s.fixed' 'changes' ./internal/tools/importer -run OverrulesNothing
 mutant import-switch tools/importer/guess/statedzone.go 'agrees = !changes' 'agrees = true' ./internal/tools/importer -run UnknownSwitch
-mutant import-joined tools/importer/guess/headings.go 'case !apart:' 'case true, !apart:' ./internal/tools/importer -run OutageRenamesNo
+mutant import-joined tools/importer/guess/headings.go 'case !j.apart:' 'case true, !j.apart:' ./internal/tools/importer -run OutageRenamesNo
 mutant import-title-joined tools/importer/guess/headings.go 'case p.mayBeTitleOf(own, other):' 'case false:' ./internal/tools/importer -run JoinedOnlyByAFlag
 mutant import-listed-setting tools/importer/guess/layout.go '(p.NoHeadings || listed)' '(p.NoHeadings || listed && false)' ./internal/tools/importer -run SettingsWithLists
 mutant import-comment tools/importer/loader/breaks.go '!plainComment.MatchString(' 'false && plainComment.MatchString(' ./internal/tools/importer -run AskedAtOnce
@@ -75,3 +75,11 @@ mutant import-default-policy tools/importer/loader/policies.go 'case slices.Cont
 mutant import-cut-times tools/importer/loader/strays.go 'len(tails) == 0' 'true' ./internal/e2e -run CutTimes
 mutant import-history tools/importer/history.go 'draft.Rivals == nil' 'true' ./internal/tools/importer -run SplitNoHistory
 mutant import-spared-history tools/importer/history.go ', Held: true' '' ./internal/e2e -run AHistoryThatIsOnlySpared
+mutant import-blocks-unequal tools/importer/guess/headings.go 'case !j.hasEqualBlocks():' 'case false:' ./internal/tools/importer -run CaptionOfAnother
+mutant import-row-left-out tools/importer/guess/captions.go 'if heads {' 'if heads && false {' ./internal/tools/importer -run HeadingsIsLeftOut
+mutant import-split-setting tools/importer/guess/headings.go ' && !p.isListSetting(r)' '' ./internal/tools/importer -run DelimiterSplits
+mutant import-heading-words tools/importer/guess/statedzone.go '!isAccountedFor(own)' 'false' ./internal/tools/importer -run HeadingIsAccountedFor
+mutant import-other-languages tools/importer/guess/zonesigns.go ' || namesSomeClock(text)' '' ./internal/tools/importer -run InManyLanguages
+mutant import-some-offsets tools/importer/guess/survey.go ', s.timeline.offsets)' ')' ./internal/tools/importer -run InSomeRows
+mutant import-zoned-int96 tools/importer/reader/parquet.go 'spell = spellInt96InUTC' 'spell = spellInt96' ./internal/tools/importer -run NotShiftedAgain
+mutant import-cut-only-row tools/importer/reader/tables.go 'return false, errCutRow' 'return false, nil' ./internal/tools/importer -run WhereverItIsCut

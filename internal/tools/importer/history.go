@@ -18,14 +18,17 @@ import (
 )
 
 // checkHistory asks before it starts a series for a column that the cluster has under another reading of two rows of headings.
-// A token that may not read cannot tell, and goes on.
+// A token that may not read cannot tell, so it asks about each such file.
 func checkHistory(ctx context.Context, c *client.Client, draft guess.Draft, labels map[string]string) error {
 	if c == nil || draft.Rivals == nil || draft.Mapping.NamesSeries() {
 		return nil
 	}
 	stored, err := storedNames(ctx, c, labels)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusForbidden {
-		return nil
+		upper, lower := draft.Rivals[0].Line, draft.Rivals[1].Line
+		return ask.For("--heading-line", fmt.Sprintf("%d,%d", upper, lower), fmt.Errorf("lines %d and %d would be joined to name the columns, "+
+			"and the token may not read whether the cluster has them under other names: pass --heading-line %[1]d,%[2]d to join them, "+
+			"or --heading-line with the one line that named them before", upper, lower))
 	} else if err != nil {
 		return fmt.Errorf("looking for the columns' history: %w", err)
 	}

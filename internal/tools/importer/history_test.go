@@ -59,7 +59,11 @@ func TestOnlyAColumnsOwnHistoryIsAskedAbout(t *testing.T) {
 
 	f := withHistory(t, "p")
 	f.lookUpStatus = http.StatusForbidden // as for a token that only writes
-	must(f.load(t, content, Options{}))
+	if _, err := f.load(t, content, Options{}); err == nil || !strings.Contains(err.Error(), "--heading-line 1,2") || len(f.points) > 1 {
+		t.Errorf("with no right to look, stored %s, with the error %v", f, err)
+	}
+	must(f.load(t, content, Options{HeadingLine: 1, JoinedLine: 2}))
+	must(f.load(t, "Report\ntime,q,w\n,kW,m/s\n2024-01-01,1,2\n", Options{}))
 	f.lookUpStatus = http.StatusBadRequest
 	if _, err := f.load(t, content, Options{}); err == nil {
 		t.Error("a look-up that failed passed for no history")

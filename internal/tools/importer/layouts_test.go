@@ -184,7 +184,7 @@ func TestLayouts(t *testing.T) {
 	expect(t, data+"time\tkw\n"+data, Options{}, "!--heading-line")
 	expect(t, "time;kw\n"+data, Options{}, "!--heading-line")
 	expect(t, ",I5,I5\n,a,b\n,Analog,Analog\nDD.MM.YYYY,[W],[V]\n20.03.2024,1,2\n", Options{}, "a 2024-03-20T00:00:00=1; b 2024-03-20T00:00:00=2")
-	expect(t, ",T1,,T2\ntime,a,b,a\n2024-03-20,1,2,3\n", Options{},
+	expect(t, ",T1,,T2\ntime,a,b,a\n2024-03-20,1,2,3\n", Options{HeadingLine: 1, JoinedLine: 2},
 		`{"T1 a"} 2024-03-20T00:00:00=1; {"T1 b"} 2024-03-20T00:00:00=2; {"T2 a"} 2024-03-20T00:00:00=3`)
 	f := newFakeCluster(t)
 	f.file.Database = "farm/year"

@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -142,4 +143,58 @@ func TestAShiftOrALocalClockInOtherWordsIsAskedAbout(t *testing.T) {
 	for _, top := range []string{"Время", "时间", "Дата и время", "Local weather station\ntime", "Height: +80\ntime"} {
 		expect(t, top+row, Options{}, "v 2024-07-01T12:00:00=1")
 	}
+}
+
+func TestEveryWordOfATimesHeadingIsAccountedFor(t *testing.T) {
+	const row = ";v\n2024-07-01 12:00;1\n"
+	for _, heading := range []string{
+		"Lokale Zeit", "lokale tijd", "LOCALDATETIME", "timelocal", "time_non_utc", "time (UTC-)", "datetime_beginning_ept", "time_tai", "gps_time", "Plant time",
+	} {
+		expect(t, heading+row, Options{}, "!--timezone")
+		expect(t, heading+row, zone("+02:00"), "v 2024-07-01T10:00:00=1")
+	}
+	r := rand.New(rand.NewPCG(3, 7))
+	for _, heading := range []string{
+		"Date/Time", "Zeitstempel", "Messzeitpunkt", "logged_at", "created_utc", "PCTimeStamp", "Fecha y hora", "Horodatage", "Tidpunkt", "Aikaleima", "Tarih Saat",
+		"Unnamed: 0", "Date & Time (dd.mm.yyyy hh:mm)", "datetime_beginning_utc", "Time - UTC", "UTC-Zeit", "DATE_TIME", "dttm", "采集时间",
+	} {
+		expect(t, heading+row, Options{}, "v 2024-07-01T12:00:00=1")
+		word := fmt.Sprintf("q%c%c", 'a'+r.IntN(26), 'a'+r.IntN(26))
+		expect(t, pick(r, heading+"_"+word, word+" "+heading)+row, Options{}, "!--timezone")
+	}
+	expect(t, "Zeitzone: Europe/Berlin\nLokale Zeit"+row, Options{}, "v 2024-07-01T10:00:00=1")
+	expect(t, "time_qqq;v\n2024-07-01T12:00+02:00;1\n", Options{}, "v 2024-07-01T10:00:00=1")
+}
+
+func TestARemarkOnTheClockIsAskedAboutInManyLanguages(t *testing.T) {
+	const rows = "\ntime,v\n2024-07-01 12:00,1\n"
+	for _, title := range []string{
+		"Yerel saat", "Paikallinen aika", "Suomen aikaa", "Lokaltid", "Horario peninsular", "Plaatselijke tijd", "Türkiye saati", "Kesäaika", "Ora italiana",
+		"Czas polski", "Místní čas", "Helyi idő", "Ώρα Ελλάδας", "Waktu setempat", "Giờ Việt Nam", "한국 표준시", "เวลาประเทศไทย", "بتوقيت القاهرة", "שעון ישראל",
+		"Київський час", "по московскому времени", "Temps local", "Saat dilimi: 3", "Időzóna: 1", "Yerel saat: 12:00",
+	} {
+		expect(t, title+rows, Options{}, "!--timezone")
+	}
+	for _, title := range []string{
+		"Tuulipuiston raportti", "Aikasarja", "Zaman serisi", "Czas pomiaru: 10 min", "Başlangıç saati: 12:00", "Tidsserie", "Informe del tiempo", "Lokale Wetterstation",
+		"Laufzeit der Anlage", "Iron ore conveyor", "Saat", "실시간 데이터", "Masa de aire",
+	} {
+		expect(t, title+rows, Options{}, "v 2024-07-01T12:00:00=1")
+	}
+}
+
+func TestAnOffsetInSomeRowsSpeaksOfTheOthers(t *testing.T) {
+	const want = "v 2024-07-01T09:00:00=1 2024-07-01T10:00:00=2"
+	for _, rows := range []string{"2024-07-01T11:00:00+02:00,1\n2024-07-01T12:00:00,2\n", "2024-07-01T11:00:00,1\n2024-07-01T12:00:00+02:00,2\n"} {
+		expectDrafts(t, "time,v\n"+rows, "--timezone +02:00")
+		expect(t, "time,v\n"+rows, zone("+02:00"), want)
+		expect(t, "Time zone: Europe/Berlin\ntime,v\n"+rows, Options{}, want)
+	}
+	expect(t, "time,v\n2024-07-01T09:00:00Z,1\n2024-07-01T10:00:00,2\n", Options{}, want)
+}
+
+func TestOldParquetTimesThatHadAZoneAreNotShiftedAgain(t *testing.T) {
+	file := func(name string) string { return string(must(os.ReadFile("testdata/int96_" + name + ".parquet"))) }
+	expect(t, file("zoned"), zone("Europe/Berlin"), twoPoints)
+	expect(t, file("local"), zone("+01:00"), "kw 2024-03-20T08:05:00=1.5 2024-03-21T13:30:00=2.5")
 }

@@ -1,7 +1,6 @@
 package guess
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -29,6 +28,16 @@ func isSetting(r *reader.Row) bool {
 	return isKey || first == "TOA5" || r.IsAnnotation()
 }
 
+// settingStart matches the name of a setting, and the first character of its value.
+var settingStart = regexp.MustCompile(`^\pL[^=:(\[]*(?:=|: ) *(\S)`)
+
+// isListSetting reports whether a row is one setting, whose value is a list that the file's delimiter has split.
+func (p *top) isListSetting(r *reader.Row) bool {
+	match := settingStart.FindStringSubmatch(r.Cell(0))
+	return match != nil && (parse.StartsWithDigit(match[1]) && parse.StartsWithDigit(r.Cell(1)) ||
+		!p.namesTime(r.Cell(p.key)) && reach(r) < len(p.rows[p.first].Cells)-1)
+}
+
 // findHeadings returns the row above the data that heads its columns, and their names. The row is empty if there is none.
 func (p *top) findHeadings() (*reader.Row, []string, error) {
 	switch {
@@ -37,8 +46,7 @@ func (p *top) findHeadings() (*reader.Row, []string, error) {
 		if p.namesTime(other.Cell(p.key)) {
 			own, other = other, own
 		}
-		names, _ := p.join(own, other)
-		return own, names, nil
+		return own, p.join(own, other).names, nil
 	case p.HeadingLine > 0:
 		return p.rowAt(p.HeadingLine), p.rowAt(p.HeadingLine).Cells, nil
 	case p.NoHeadings:
@@ -72,7 +80,7 @@ func (p *top) possibleHeadings() (rows []*reader.Row) {
 			when != "" && !p.namesTime(when) && 2*len(r.Cells) <= width
 		isZoneSetting := p.key == 0 && zoneHeading.MatchString(when) && len(r.Filled()) == 2 && !rowTimeHeading.MatchString(when)
 		isRepeat := slices.ContainsFunc(rows, func(earlier *reader.Row) bool { return slices.Equal(earlier.Cells, r.Cells) })
-		if len(r.Cells) > 1 && !isTimed && !isTitle && !isSetting(r) && !isZoneSetting && !isRepeat {
+		if len(r.Cells) > 1 && !isTimed && !isTitle && !isSetting(r) && !p.isListSetting(r) && !isZoneSetting && !isRepeat {
 			rows = append(rows, r)
 		}
 	}
@@ -147,8 +155,8 @@ func (p *top) askForHeadings(rows []*reader.Row, likeliest *reader.Row) error {
 	}
 	draft := strconv.Itoa(likeliest.Line)
 	for _, other := range rows {
-		_, apart := p.join(likeliest, other)
-		if other.Line == likeliest.Line-1 && apart && p.needsJoining(likeliest, other) {
+		j := p.join(likeliest, other)
+		if other.Line == likeliest.Line-1 && j.apart && j.hasEqualBlocks() && p.needsJoining(likeliest, other) {
 			draft = fmt.Sprintf("%d,%d", other.Line, likeliest.Line)
 		}
 	}
@@ -158,22 +166,24 @@ func (p *top) askForHeadings(rows []*reader.Row, likeliest *reader.Row) error {
 
 // nameColumns returns the headings of a row. If they repeat or have gaps, and the row below or above mends that, it joins the two.
 func (p *top) nameColumns(own *reader.Row, rows []*reader.Row) ([]string, error) {
-	at := slices.Index(rows, own)
+	at, others := slices.Index(rows, own), keep(rows, func(r *reader.Row) bool { return r != own })
 	for _, beside := range []int{at + 1, at - 1} {
 		if beside < 0 || beside >= len(rows) || !p.areNeighbours(own, rows[beside]) || !p.needsJoining(own, rows[beside]) {
 			continue
 		}
 		other := rows[beside]
-		switch names, apart := p.join(own, other); {
-		case !apart:
+		switch j := p.join(own, other); {
+		case !j.apart:
 		case p.mayBeTitleOf(own, other):
 			return nil, p.askForHeadings([]*reader.Row{other, own}, own)
+		case !j.hasEqualBlocks():
+			return nil, unequalBlocks(own, other)
 		default:
 			p.rivals = readingsOf(own, other)
-			return names, nil
+			return j.names, p.checkNoneLeftOut(own, j.names, keep(others, func(r *reader.Row) bool { return r != other }))
 		}
 	}
-	return own.Cells, nil
+	return own.Cells, p.checkNoneLeftOut(own, own.Cells, keep(others, func(r *reader.Row) bool { return p.needsJoining(own, r) }))
 }
 
 // areNeighbours reports whether no row stands between two.
@@ -193,34 +203,6 @@ func (p *top) needsJoining(own, other *reader.Row) bool {
 func (p *top) mayBeTitleOf(own, other *reader.Row) bool {
 	overTime := other.Cell(p.key) != "" && other.Cell(p.key) != own.Cell(p.key)
 	return other.Line < own.Line && (overTime || len(other.Filled()) == 1)
-}
-
-// join returns the names that two rows give together, and whether those are distinct. The upper row has captions, each of which
-// holds up to the next, as a merged cell does. The last holds for no more columns than the widest before it, but over headings that repeat.
-func (p *top) join(own, other *reader.Row) (names []string, apart bool) {
-	upper, lower := own, other
-	if other.Line < own.Line {
-		upper, lower = other, own
-	}
-	names = make([]string, max(len(upper.Cells), len(lower.Cells)))
-	caption, from, widest := "", 0, 0
-	for c := range names {
-		heading := lower.Cell(c)
-		if upper.Cell(c) != "" && c != p.key {
-			if caption != "" {
-				widest = max(widest, c-from)
-			}
-			caption, from = upper.Cell(c), c
-		}
-		isPastLast := c >= reach(upper) && widest > 0 && c-from >= widest && !slices.Contains(lower.Cells[:min(c, len(lower.Cells))], heading)
-		isTime := c == p.key || own.Cell(c) != "" && own.Cell(c) == own.Cell(p.key) || timeHeading.MatchString(upper.Cell(c)) && isFormat(heading)
-		if isTime || isPastLast || upper.Cell(c)+heading == "" || caption == heading || slices.Contains(p.TagColumns, cmp.Or(own.Cell(c), heading)) {
-			names[c] = cmp.Or(own.Cell(c), other.Cell(c))
-		} else {
-			names[c] = strings.TrimSpace(caption + " " + heading)
-		}
-	}
-	return names, p.areDistinct(names)
 }
 
 // areDistinct reports whether no name comes twice. That of the time may, as where each sensor has its own.

@@ -141,7 +141,7 @@ func (p *top) dataLine(heading *reader.Row) int {
 			r.NumbersBeside(p.key) > 0 && r.NumbersBeside(p.key) >= len(r.Filled())-1
 		dated := parse.DateOrClock.MatchString(when) || parse.AnyYear.MatchString(when)
 		// A setting's name or value may be a list, with the file's delimiter.
-		listed := len(r.Cells) != len(p.rows[p.first].Cells) && strings.ContainsAny(strings.Join(r.Cells, ""), ":=")
+		listed := p.isListSetting(&r) || len(r.Cells) != len(p.rows[p.first].Cells) && strings.ContainsAny(strings.Join(r.Cells, ""), ":=")
 		title := heading.Line == 0 && (isSetting(&r) || (p.NoHeadings || listed) && !dated) || r.IsAnnotation()
 		worded := dated && heading.Line > 0 && len(r.Filled()) > 1 && !isSetting(&r) && !r.IsComment() &&
 			len(strings.Fields(when)) == len(strings.Fields(p.rows[p.first].Cell(p.key))) && !parse.StartsWithDigit(p.rows[p.first].Cell(p.key))

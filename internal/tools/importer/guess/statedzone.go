@@ -145,6 +145,11 @@ func readRemarks(remarks []string) (all []zoneStatement) {
 // statedZones returns all that the time's headings, the titles and --time-format say about a zone.
 func (g *guesser) statedZones() []zoneStatement {
 	all := g.headingZones(g.time.Columns()...)
+	for _, part := range g.time {
+		if own := g.columns[part.Column-1].Heading; part.As.Subsecond() == 0 && !isAccountedFor(own) {
+			all = append(keep(all, func(s zoneStatement) bool { return s.text != own }), zoneStatement{text: own})
+		}
+	}
 	titles := keep(g.above, func(r reader.Row) bool { return g.isCaption(&r) && r.Line < g.Mapping.DataLine })
 	for i := 0; i < len(titles); i++ {
 		remarks := remarksOf(&titles[i])

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
@@ -36,6 +37,7 @@ type surveyor struct {
 // survey settles the times, and gives each free column its role.
 func (g *guesser) survey() error {
 	s := &surveyor{guesser: g, timeline: timeline{Time: g.times, packed: slices.Clone(packedLayouts)}, tags: g.Mapping.With(mapping.Naming...)}
+	s.timeline.seenOffsets = map[time.Duration]bool{}
 	for _, c := range g.where(g.isFree) {
 		spelled := slices.Contains(g.file.Strings, c) && !g.isAmong(c, g.ValueColumns) && g.Decimal == ""
 		s.all = append(s.all, &column{index: c, name: g.name(c), spelled: spelled, remarks: remarkHeading.MatchString(g.name(c)), rival: rival{
@@ -129,7 +131,7 @@ func (s *surveyor) settleTime() error {
 			clocks = append(clocks, c.index)
 		}
 	}
-	if err := cmp.Or(s.checkZoneFlag(clocks), s.settleZone(append(s.statedZones(), s.zones...))); err != nil {
+	if err := cmp.Or(s.checkZoneFlag(clocks), s.settleZone(slices.Concat(s.statedZones(), s.zones, s.timeline.offsets))); err != nil {
 		return err
 	}
 	return s.checkZoneColumns(clocks)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/shardline/shardline/internal/tools/importer/mapping"
 	"github.com/shardline/shardline/internal/tools/importer/parse"
@@ -14,7 +16,9 @@ type timeline struct {
 	*mapping.Time
 	dates                int
 	dayFirst, monthFirst parse.Example
-	local                bool // some time has no zone
+	local                bool            // some time has no zone
+	offsets              []zoneStatement // a time for each offset that the others have
+	seenOffsets          map[time.Duration]bool
 	anyClock             bool // some date has a time of day
 	numbers              parse.EpochRange
 	numbersAreDates      int      // how many also read as 20240131 or 202401311200
@@ -48,6 +52,7 @@ func (tl *timeline) observe(s string, line int) bool {
 	tl.dates++
 	tl.spellings.observe(&st, s, line)
 	tl.wholeDays.now = st
+	tl.observeOffset(&st, s)
 	tl.local, tl.anyClock = tl.local || !st.Zoned, tl.anyClock || st.Clock > 0
 	switch {
 	case !st.Swappable || st.ShortYear: // the year may be first
@@ -57,6 +62,14 @@ func (tl *timeline) observe(s string, line int) bool {
 		tl.monthFirst.KeepFirst(line, s)
 	}
 	return true
+}
+
+// observeOffset keeps what the times with a zone say of those without.
+func (tl *timeline) observeOffset(st *parse.Stamp, s string) {
+	if st.Zoned && !tl.seenOffsets[st.Offset] {
+		tl.seenOffsets[st.Offset] = true
+		tl.offsets = append(tl.offsets, zoneStatement{text: strings.Clone(s), kind: ofOtherTime, zone: time.FixedZone("", int(st.Offset.Seconds()))})
+	}
 }
 
 // settleTimes decides how the times are read. What it leaves open stops the loader at the first row that needs it.

@@ -29,11 +29,12 @@ var (
 		`(somm[ae]r|vinter|normal)tid|heure d.(été|hiver)|hor[aá]rio de|ora (legale|solare)|(time|clock).?(offset|shift|bias)|` +
 		`\bzona\W*[:=,]|aikavy|strefa|^\W*(offset|bias)\W*[1-9]\d{0,2}$|` +
 		`(^|[^\pL\d])[+-] ?(\d\d?:\d\d\b|[01]\d[03]0\b|\d\d?([.,]\d+)? ?(h|hrs?|hours?|std)\b)|\btime ?[+-] ?\d|` +
-		`\btz[a-z]|ora locale|czas lokaln|местное время|[当本]地时间|北京时间)`)
+		`\btz[a-z]|ora locale|czas lokaln|местное время|[当本]地时间|北京时间|` + localClocks + `|` + zonePhrases + `)`)
 	// aboutTimes matches a title that speaks of times. It is plain only if plainWord knows all its words.
 	aboutTimes = regexp.MustCompile(`(?i)\b(times?|timestamps?|dates|clocks?|zeit(en|angaben|stempel|basis)?|uhr(zeit)?|heures?|horas?|tijd(en)?|tid)\b|` +
 		`时间|時間|時刻|время`)
-	timeIdiom = regexp.MustCompile(`(?i)\btime[ -]?(series|step|lapse)|\b(real|run|down|up|over|cycle|lead|response|operating)[ -]times?\b`)
+	timeIdiom = regexp.MustCompile(`(?i)\btime[ -]?(series|step|lapse)|\b(real|run|down|up|over|cycle|lead|response|operating)[ -]times?\b|` +
+		`zaman seri|(deret|runtun) waktu|时间序列|실시간`)
 	plainWord = regexp.MustCompile(`^(first|last|stop|step|stamps|range|span|resolution|average|averaging|sampling|scan|logging|elapsed|total|field|column|` +
 		`export|exported|report|created|creation|generated|saved|download|file|data|is|are|on|a|each|indicates?|marks?|refers?|dates|stand|uhr|der|erstellt|erstellung)$`)
 	// switchText matches a setting that is on or off, and seasonText a remark that may limit another to a season.
@@ -49,7 +50,6 @@ var (
 
 	placeWord   = regexp.MustCompile(`^(?i:` + zoneWords + `|` + placeWords + `|cat|eat|art|plus|minus|offset|zone)$`)
 	capitalZone = regexp.MustCompile(`\p{Ll}.*[ (\[]([A-Z]{1,4}T)\b|\p{Lu} ([ECMP]T)$`)
-	localWord   = regexp.MustCompile(`^(local|locale|lokal|lt|ortszeit|lokalzeit|localtime)$`)
 	anyShift    = regexp.MustCompile(`(^|[^\pL\d])[+-] ?\d|\pL\+\d`)
 )
 
@@ -64,7 +64,7 @@ func titleMaySpeakOfZone(text string) bool {
 	}
 	text = timeIdiom.ReplaceAllString(text, " ")
 	isUnknown := func(word string) bool { return !timeWord.MatchString(word) && !plainWord.MatchString(word) }
-	return hasZoneSign(text) || hoursAhead.MatchString(text) || localWord.MatchString(strings.Join(wordsOf(text), " ")) ||
+	return hasZoneSign(text) || namesSomeClock(text) || hoursAhead.MatchString(text) || localWord.MatchString(strings.Join(wordsOf(text), " ")) ||
 		aboutTimes.MatchString(spaced(text)) && (slices.ContainsFunc(wordsOf(text), isUnknown) || anyShift.MatchString(text))
 }
 
@@ -113,7 +113,7 @@ var likelyZones = []struct {
 	{regexp.MustCompile(`\b(ees?t|oes?z|eastern european?)\b`), "Europe/Athens"},
 	{regexp.MustCompile(`\b(bst|british|uk)\b`), "Europe/London"},
 	{regexp.MustCompile(`\b(ae[sd]t|australian eastern)\b`), "Australia/Sydney"},
-	{regexp.MustCompile(`\b(e[sd]t|eastern)\b`), "America/New_York"},
+	{regexp.MustCompile(`\b(e[sdp]t|eastern)\b`), "America/New_York"},
 	{regexp.MustCompile(`\b(c[sd]t|central)\b`), "America/Chicago"},
 	{regexp.MustCompile(`\b(m[sd]t|mountain)\b`), "America/Denver"},
 	{regexp.MustCompile(`\b(p[sd]t|pacific)\b`), "America/Los_Angeles"},

@@ -28,6 +28,7 @@ var (
 	// utcText matches UTC with any offset, and bareOffset an offset alone.
 	utcText    = regexp.MustCompile(`(?i)(?:^|[^a-z])((?:UTC|GMT)(?: ?[+-] ?\d\d?(?:[.,][05] ?(?:h|hrs?|hours?)|(?::?\d\d)?(?: ?(?:h|hrs?|hours?))?))?)\b`)
 	bareOffset = regexp.MustCompile(`(?:^|[ (\[=:,])([+-]\d\d?:\d\d|[+-]\d{4})\b`)
+	loneSign   = regexp.MustCompile(`(?i)(utc|gmt) ?- *([)\]]|$)`) // of an offset that has lost its number
 	utcOffset  = regexp.MustCompile(`(?i)\b(utc|gmt) ?offset\b`)
 
 	// titleGrammar is the whole of a title that states a zone, and summerGrammar of one that says whether the clock changes.
@@ -129,7 +130,7 @@ func parseHeading(text string) (zoneStatement, bool) {
 		return word == "@" || word == "~" || timeWord.MatchString(word) || zoneLabel.MatchString(word)
 	}
 	words := strings.FieldsFunc(fixedClock.ReplaceAllString(tokens, ""), func(c rune) bool { return c == ' ' || c == '-' })
-	return givenZone(text, tokens, zone), zone != nil && len(keep(words, isKnown)) == len(words)
+	return givenZone(text, tokens, zone), zone != nil && len(keep(words, isKnown)) == len(words) && !loneSign.MatchString(dashes.Replace(text))
 }
 
 // cutZoneName returns the zone that a text names as Europe/Berlin does, if any, and the text with a mark in its place. That lacks

@@ -169,7 +169,10 @@ func (s *Source) openDelimited(how Settings) (*Table, error) {
 	crlf := bytes.HasSuffix(ending, []byte("\r\n")) || bytes.Contains(head, []byte("\"\r\n"))
 	d := dialect{delimiter: t.Delimiter, escape: how.Escape, typed: ending != nil, ownSpaces: ending != nil}
 	d.ownReturns = d.typed && !crlf && !exportStart.Match(head) // an export escapes its CRs
-	marked := isMarkedTable(head)
+	marked, err := isMarkedTable(head)
+	if err != nil {
+		return nil, err
+	}
 	t.Rows = func(phase string, visit func(*Row) error) error {
 		return s.readText(phase, how.Encoding, func(text io.Reader) error {
 			if marked {

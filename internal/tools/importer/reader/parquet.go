@@ -43,12 +43,12 @@ func (s *Source) openParquet(skipped []string) (t *Table, err error) {
 	if err = checkFooter(s.file, s.size); err == nil {
 		p.file, err = openParquetFile(s.file, s.size)
 	}
-	var durations map[string]int
+	var types arrowTypes
 	if err == nil {
-		durations, err = durationColumns(p.file)
+		types, err = readArrowTypes(p.file)
 	}
 	if err == nil {
-		t = p.describe(skipped, durations)
+		t = p.describe(skipped, types)
 		err = p.checkPages()
 	}
 	if err == nil {
@@ -63,11 +63,11 @@ func (s *Source) openParquet(skipped []string) (t *Table, err error) {
 }
 
 // describe reads the schema, and chooses the columns to decode.
-func (p *parquetReader) describe(skipped []string, durations map[string]int) *Table {
+func (p *parquetReader) describe(skipped []string, types arrowTypes) *Table {
 	t, schema := &Table{Rows: p.read, Unit: "row", Unreadable: map[int]string{}}, p.file.Schema()
 	frame := readPandasFrame(p.file)
 	t.Index = frame.indexColumns()
-	opaque := frame.opaqueColumns()
+	opaque, zoned := frame.opaqueColumns(), append(frame.zonedColumns(), types.zoned...)
 	_, named := schema.Lookup("name")
 	_, valued := schema.Lookup("value")
 	p.verbatim = named && valued
@@ -75,7 +75,10 @@ func (p *parquetReader) describe(skipped []string, durations map[string]int) *Ta
 		leaf, _ := schema.Lookup(path...)
 		name, typ := strings.Join(path, "."), leaf.Node.Type()
 		spell, what := spelling(typ), cmp.Or(opaque[name], opaqueType(typ))
-		decimals, isDuration := durations[name]
+		if typ.Kind() == parquet.Int96 && slices.Contains(zoned, name) {
+			spell = spellInt96InUTC
+		}
+		decimals, isDuration := types.durations[name]
 		if isDuration && isInteger(typ) {
 			spell, what, t.Durations = spellSeconds(decimals), "", append(t.Durations, c)
 		}

@@ -92,15 +92,20 @@ func spelling(typ parquet.Type) func(parquet.Value) string {
 			return func(v parquet.Value) string { return strconv.FormatUint(uint64(v.Uint32()), 10) }
 		}
 	}
-	if typ.Kind() == parquet.Int96 { // Spark's and Impala's timestamps: nanoseconds in the day, and the Julian day. They name no zone.
-		return func(v parquet.Value) string {
-			const unixEpochDay = 2440588
-			words := v.Int96()
-			return spellLocal(time.Unix(86400*(int64(words[2])-unixEpochDay), int64(words[1])<<32|int64(words[0])).UTC())
-		}
+	if typ.Kind() == parquet.Int96 {
+		return spellInt96
 	}
 	return parquet.Value.String
 }
+
+// spellInt96 spells the timestamps of Spark and Impala: nanoseconds in the day, and the Julian day. They name no zone.
+func spellInt96(v parquet.Value) string {
+	const unixEpochDay = 2440588
+	words := v.Int96()
+	return spellLocal(time.Unix(86400*(int64(words[2])-unixEpochDay), int64(words[1])<<32|int64(words[0])).UTC())
+}
+
+func spellInt96InUTC(v parquet.Value) string { return spellInt96(v) + "Z" }
 
 func spellTimestamp(l *format.TimestampType) func(parquet.Value) string {
 	return func(v parquet.Value) string {

@@ -40,6 +40,7 @@ type pandasFrame struct {
 	Columns []struct {
 		Field string `json:"field_name"`
 		Type  string `json:"numpy_type"`
+		Kind  string `json:"pandas_type"`
 	} `json:"columns"`
 }
 
@@ -71,17 +72,32 @@ func (f pandasFrame) opaqueColumns() map[string]string {
 	return what
 }
 
-// durationColumns returns the decimals of a second that each column of durations counts. Parquet itself has them as plain integers.
-func durationColumns(file *parquet.File) (map[string]int, error) {
+// zonedColumns returns those whose times had a zone in the frame.
+func (f pandasFrame) zonedColumns() (names []string) {
+	for _, column := range f.Columns {
+		if column.Kind == "datetimetz" {
+			names = append(names, column.Field)
+		}
+	}
+	return names
+}
+
+// arrowTypes is what a file's Arrow schema says, and Parquet's own types cannot.
+type arrowTypes struct {
+	durations map[string]int // the decimals of a second that each such column counts
+	zoned     []string       // the columns of times that are in UTC, even as INT96
+}
+
+func readArrowTypes(file *parquet.File) (arrowTypes, error) {
 	text, stated := file.Lookup("ARROW:schema")
 	if !stated {
-		return map[string]int{}, nil
+		return arrowTypes{}, nil
 	}
 	schema, err := base64.StdEncoding.DecodeString(text)
 	if err != nil {
-		return nil, fmt.Errorf("its Arrow schema: %w", err)
+		return arrowTypes{}, fmt.Errorf("its Arrow schema: %w", err)
 	}
-	return arrowio.DurationFields(schema), nil
+	return arrowTypes{arrowio.DurationFields(schema), arrowio.ZonedFields(schema)}, nil
 }
 
 func spellSeconds(decimals int) func(parquet.Value) string {

@@ -26,3 +26,7 @@ pq.write_table(pa.table({"time": times, **{"stop_" + unit: v for unit, v in stop
 pd.DataFrame({**clock, "month": times.to_period("M")}).to_parquet("periods.parquet")
 duckdb.register("readings", pd.DataFrame(clock))
 duckdb.sql("COPY (SELECT *, INTERVAL 30 SECOND AS span FROM readings) TO 'interval.parquet'")
+
+for name, zone in ("zoned", "Europe/Berlin"), ("local", None):
+    instants = pa.array([1710925500, 1711031400], pa.timestamp("s", zone))
+    pq.write_table(pa.table({"time": instants, "kw": [1.5, 2.5]}), f"int96_{name}.parquet", use_deprecated_int96_timestamps=True)
