@@ -19,6 +19,8 @@ type finality struct {
 	final times
 	// In doubt, episodes rest on a value that is lost. A rule erases none there, and adds only what continues the stored ones.
 	doubt times
+	// In unrecorded times, points may have been lost before there was a record. A rule erases no statistic there.
+	unrecorded times
 }
 
 // times are ascending spans that do not touch.
@@ -92,7 +94,8 @@ func (res *result) merged(old []chart.Point, before *chart.Point) (all []chart.P
 		var p chart.Point
 		if len(points) == 0 || len(old) > 0 && old[0].T <= points[0].T {
 			p, old = old[0], old[1:]
-			if res.source.From <= p.T && p.T < res.source.To && !res.final.has(p.T) && !res.doubt.has(p.T) {
+			isWorkedOut := len(points) > 0 && points[0].T == p.T
+			if res.source.From <= p.T && p.T < res.source.To && !res.final.has(p.T) && !res.doubt.has(p.T) && (isWorkedOut || !res.unrecorded.has(p.T)) {
 				continue
 			}
 		} else {
@@ -125,6 +128,11 @@ func (r *round) findFinal(ctx context.Context, results []result) ([]result, erro
 	for i, res := range results {
 		if lost[i].isHome {
 			res.final = finalTimes(lost[i].spans, r.spec.Every, r.lasting())
+			if unrecorded := r.unrecordedTimes(res.source); r.Alert != nil {
+				res.doubt = unrecorded
+			} else {
+				res.unrecorded = unrecorded
+			}
 			kept = append(kept, res)
 		}
 	}
@@ -132,6 +140,14 @@ func (r *round) findFinal(ctx context.Context, results []result) ([]result, erro
 		err = r.findDoubt(ctx, kept)
 	}
 	return kept, err
+}
+
+func (r *round) unrecordedTimes(j job) times {
+	var spans retention.Spans
+	for _, name := range r.sourcesOf(j) {
+		spans = spans.Union(r.group.State.Unrecorded(name))
+	}
+	return finalTimes(spans, r.spec.Every, 0)
 }
 
 // lasting is for how long a condition must hold. A silence is known to have lasted by its two ends.

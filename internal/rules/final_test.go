@@ -44,6 +44,14 @@ func TestJustTheWindowsThatMeetALostSpanAreLeftAlone(t *testing.T) {
 	}
 }
 
+func TestStatisticsFromBeforeTheRecordAreCorrectedButNotErased(t *testing.T) {
+	res := result{source: job{Span: rule.Span{To: 99}}, points: []chart.Point{{T: 10, V: 2}, {T: 20, V: 2}}, finality: finality{unrecorded: times{{To: 30}}}}
+	old, want := []chart.Point{{T: 0, V: 1}, {T: 10, V: 1}, {T: 30, V: 1}}, []chart.Point{{T: 0, V: 1}, {T: 10, V: 2}, {T: 20, V: 2}}
+	if got := res.merged(old, nil); !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
 func TestEpisodesInDoubtAreKeptAndOnlyContinued(t *testing.T) {
 	start, end := func(t int64) chart.Point { return chart.Point{T: t, V: 1} }, func(t int64) chart.Point { return chart.Point{T: t} }
 	for name, c := range map[string]struct{ old, points, want []chart.Point }{
@@ -52,7 +60,7 @@ func TestEpisodesInDoubtAreKeptAndOnlyContinued(t *testing.T) {
 		"another begins":     {[]chart.Point{start(5), end(12)}, []chart.Point{start(20)}, []chart.Point{start(5), end(12), start(20)}},
 		"a later one is not": {[]chart.Point{start(25), end(30)}, nil, nil},
 	} {
-		res := result{source: job{Span: rule.Span{To: 99}}, points: c.points, finality: finality{times{{To: 10}}, times{{From: 10, To: 21}}}}
+		res := result{source: job{Span: rule.Span{To: 99}}, points: c.points, finality: finality{final: times{{To: 10}}, doubt: times{{From: 10, To: 21}}}}
 		if got := res.merged(c.old, nil); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v", name, got)
 		}

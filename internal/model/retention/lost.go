@@ -26,7 +26,7 @@ type Lost struct {
 	// Undeleted is the part of Spans that has had points for certain, and that no delete has named since. No earlier value
 	// holds past its end.
 	Undeleted Spans
-	// Rules, if it is Unnamed, add for each series all the time before its cut-off.
+	// Rules, if it is Unnamed, held before there were records. Any series may have lost points before its cut-off by them.
 	Rules []Rule
 }
 

@@ -84,7 +84,7 @@ func (s *State) keepsLosses() bool { return s.LossesSince != 0 }
 // lostAt returns what the log had recorded of a series by an index.
 func (s *State) lostAt(r *record, index uint64) retention.Lost {
 	if !s.keepsLosses() {
-		return s.lostUnrecorded(r, s.unrecordedSoFar())
+		return s.lostUnrecorded(r, s.formerCutoffSoFar())
 	}
 	return s.losses.at(r.id, index).of(r.series())
 }
@@ -213,7 +213,7 @@ func (s *State) givenLoss(given retention.Lost, mirror bool) (r *record, own, ne
 	} else if known, has := s.losses.forgotten[given.Series]; has && known.Until == 0 {
 		own = known.lost()
 	} else if !s.isBrought(given.Series.Device) {
-		own.Spans = s.losses.unnamed.of(given.Series)
+		own.Spans = s.losses.unnamed.spans
 	}
 	if next.Series = given.Series; !mirror {
 		next.Spans, next.Undeleted = own.Spans, own.Undeleted

@@ -89,7 +89,7 @@ func (s *State) recallLoss(r *record) {
 		}
 		s.doubtValues(r)
 	case !s.isBrought(r.device.key):
-		if spans := s.losses.unnamed.of(r.series()); len(spans) > 0 {
+		if spans := s.losses.unnamed.spans; len(spans) > 0 {
 			s.losses.add(r.id, loss{index: s.Applied, spans: spans})
 		}
 	}
@@ -100,7 +100,7 @@ func (s *State) lossIsSettled(r *record) bool { return len(s.losses.byID[r.id]) 
 
 // outlive is for a series that leaves the index.
 func (s *State) outlive(r *record) {
-	if lost := s.lostNow(r); s.keepsLosses() && (len(lost.Undeleted) > 0 || !slices.Equal(lost.Spans, s.losses.unnamed.of(lost.Series))) {
+	if lost := s.lostNow(r); s.keepsLosses() && (len(lost.Undeleted) > 0 || !slices.Equal(lost.Spans, s.losses.unnamed.spans)) {
 		s.losses.keepByName(lost, s.losses.at(r.id, math.MaxUint64).index)
 	}
 	s.losses.remove(r.id)
@@ -126,14 +126,16 @@ func (s *State) boundForgotten() {
 	all.unnamed = all.unnamed.with(retention.Lost{Spans: folded}, false)
 }
 
-// unnamedLoss is what a series may have lost of which the group knows nothing. It never changes in place.
+// unnamedLoss is what the group cannot tell by series. It never changes in place.
 type unnamedLoss struct {
-	spans    retention.Spans
-	policies []retention.Policy // by each, the time before the series' cut-off
+	spans    retention.Spans    // of the records that have been folded
+	policies []retention.Policy // that held before there were records: see State.Unrecorded
 }
 
-func (u unnamedLoss) of(name series.Series) retention.Spans {
-	spans := u.spans
+// of is for a series of which the group knows nothing.
+func (u unnamedLoss) of(name series.Series) retention.Spans { return u.spans.Union(u.unrecorded(name)) }
+
+func (u unnamedLoss) unrecorded(name series.Series) (spans retention.Spans) {
 	for _, p := range u.policies {
 		spans = spans.Union(retention.Before(p.OpenFrom(p.Place(name, 0))))
 	}
@@ -175,9 +177,11 @@ func (u unnamedLoss) withPolicy(p retention.Policy) unnamedLoss {
 	case len(u.policies) < maxPolicies:
 		u.policies = append(slices.Clip(u.policies), p)
 	default:
-		for i := range p {
-			u.spans = u.spans.Union(retention.Before(p.OpenFrom(i)))
+		all := Rule{KeepFrom: math.MinInt64, Current: true}
+		for _, one := range slices.Concat(p, u.policies[maxPolicies-1]) {
+			all.KeepFrom = max(all.KeepFrom, one.OpenFrom())
 		}
+		u.policies = append(slices.Clone(u.policies[:maxPolicies-1]), retention.NewPolicy([]Rule{all}, nil))
 	}
 	return u
 }

@@ -222,23 +222,33 @@ func TestDataWithoutARecordHasLostWhateverItMay(t *testing.T) {
 	if bytes.Contains(x.s.Snapshot(), []byte("Losses")) {
 		t.Error("the state has what earlier releases do not know")
 	}
-	before := func(t int64) retention.Span { return retention.Before(t)[0] }
 	for range 2 {
-		x.wantLost(mode, before(100))
-		x.wantLost(kept, before(3))
-		x.wantLost(fieldOf("unknown"), before(40))
+		x.wantLost(mode, retention.Before(40)...)
+		x.wantLost(kept)
+		x.wantLost(fieldOf("unknown"), retention.Before(40)...)
 		x.wantLost(series.Series{Name: "kept", Device: series.NewDevice(map[string]string{"turbine": "new"})})
 		x.apply(&KeepLosses{})
 	}
 }
 
-func TestARestoredGroupWithRulesMayHaveLostAllBeforeItsPoints(t *testing.T) {
-	for now, want := range map[int64]retention.Spans{0: nil, 2000: retention.Before(2000)} {
-		x := newExpiring(t, false)
-		x.apply(&Fence{Key: 1, Epoch: 1})
-		x.apply(&KeepLosses{Now: now})
-		x.wantLost(fieldOf("gone"), want...)
-		x.wantLost(fieldOf("alive"), want.Within(math.MinInt64, 999)...)
+func TestOnlyResultsNeedTheTimeBeforeAFormerCutOff(t *testing.T) {
+	for name, past := range map[string]func(*expiring){
+		"restored": func(x *expiring) { x.apply(&Fence{Key: 1, Epoch: 1}) },
+		"relaxed":  func(x *expiring) { x.keepFrom(2000); x.apply(&Retain{Noted: true}) },
+	} {
+		for now, want := range map[int64]retention.Spans{0: nil, 2000: retention.Before(2000)} {
+			x, mode := newExpiring(t, false), fieldOf("mode")
+			past(x)
+			x.write(mode, false, 1500)
+			x.apply(&KeepLosses{Now: now})
+			x.wantLost(fieldOf("gone"), want...)
+			x.wantLost(mode, want.Within(1499, 1499)...)
+			x.write(fieldOf("new"), false, 5)
+			x.wantLost(fieldOf("new"))
+			if got := x.s.Unrecorded(fieldOf("new")); !slices.Equal(got, want) {
+				t.Errorf("%s: the unrecorded time is %v, want %v", name, got, want)
+			}
+		}
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
-	"github.com/shardline/shardline/internal/storage/head"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Until cluster.Version8 there is no record of lost spans, so all time counts as lost that may have lost a point.
@@ -25,92 +25,77 @@ func (s *State) hasForeignPast() bool {
 		s.Generation != 0 && slices.ContainsFunc(s.splits, func(split cluster.Split) bool { return split.Child == s.group })
 }
 
-// unrecorded says before which time a series may have lost points to a cut-off that it no longer has.
-type unrecorded struct {
-	reopened, foreign int64
+// formerCutoff returns a time before which any series may have lost points to a rule that the group no longer has, or never had.
+// That matters only to the results of rules, so now is zero if the cluster has had none.
+func (s *State) formerCutoff(now int64) int64 {
+	switch {
+	case now != 0 && s.hasForeignPast():
+		return now
+	case now != 0 && s.LastReopen != 0:
+		return s.ReopenedTo
+	}
+	return math.MinInt64
 }
 
-// unrecordedBy takes the Now of a KeepLosses.
-func (s *State) unrecordedBy(now int64) unrecorded {
-	u := unrecorded{math.MinInt64, math.MinInt64}
-	if s.LastReopen != 0 {
-		u.reopened = s.ReopenedTo
-	}
-	if now != 0 && s.hasForeignPast() {
-		u.foreign = now
-	}
-	return u
-}
-
-// unrecordedSoFar is for a group that has yet to log its KeepLosses.
-func (s *State) unrecordedSoFar() unrecorded {
+// formerCutoffSoFar is for a group that has yet to log its KeepLosses.
+func (s *State) formerCutoffSoFar() int64 {
 	if len(s.watches.all) == 0 {
-		return s.unrecordedBy(0)
+		return math.MinInt64
 	}
-	return s.unrecordedBy(max(s.watches.horizon, s.Present, 1))
+	return s.formerCutoff(max(s.watches.horizon, s.Present, 1))
 }
 
-// lostUnrecorded relies on this: no former cut-off of a series was past a point that it has kept.
-func (s *State) lostUnrecorded(r *record, u unrecorded) retention.Lost {
+// lostUnrecorded goes by a series' cut-off and its spared value. A former cut-off may also have cut into the window of its
+// first point, which matters if that has a result.
+func (s *State) lostUnrecorded(r *record, formerCutoff int64) retention.Lost {
 	if r.leaving() && !s.isHomeOf(r.device) { // it has been given away, and has yet to leave the index
 		return retention.Lost{Series: r.series()}
 	}
-	cutoff := r.keepFrom
-	if u.reopened > cutoff {
-		cutoff = max(cutoff, min(u.reopened, s.firstKeptSince(r, s.LastReopen)))
-	}
-	if u.foreign > cutoff {
-		cutoff = max(cutoff, min(u.foreign, s.firstKeptSince(r, math.MaxUint64)))
-	}
-	return retention.MayHaveLost(r.series(), cutoff, s.sparings.now(r.id).Value)
-}
-
-// firstKeptSince returns the time of the first point that a series is known to have had since before an index. Of shelved
-// slices, only its device's first is known.
-func (s *State) firstKeptSince(r *record, index uint64) int64 {
-	first := int64(math.MaxInt64)
-	if t := head.WrittenBy(index).Of(&r.head).T; len(t) > 0 {
-		first = t[0]
-	}
-	isOld := func(f *file) bool { return f.live() && f.Added < index }
-	r.hasRun(math.MinInt64, first, func(run run) bool {
-		if isOld(run.file) && r.shows(run, run.First, run.First, math.MaxUint64) {
-			first = min(first, run.First)
+	spared := s.sparings.now(r.id).Value
+	lost := retention.MayHaveLost(r.series(), r.keepFrom, spared)
+	if formerCutoff > r.keepFrom && !spared.Has && (len(s.watches.all) == 0 || s.hasStatistics(r)) {
+		if points := s.storedBounds(r, r.keepFrom, formerCutoff-1).Spans; len(points) > 0 && points[0].First > r.keepFrom {
+			before := points[0].First - 1
+			lost.Spans = lost.Spans.Union(retention.Spans{{First: before, Last: before}})
 		}
-		return false
-	})
-	if t := r.device.shelved.first; t < first && len(r.tombstones) == 0 && s.suspect(r, t, t, isOld) != nil {
-		first = t
 	}
-	return first
+	return lost
 }
 
 func (s *State) unnamedLoss() unnamedLoss {
 	if s.keepsLosses() {
 		return s.losses.unnamed
 	}
-	return s.unnamedUnrecorded(s.unrecordedSoFar())
+	return s.unnamedUnrecorded(s.formerCutoffSoFar())
 }
 
-func (s *State) unnamedUnrecorded(u unrecorded) unnamedLoss {
-	unnamed := unnamedLoss{spans: retention.Before(u.foreign)}
+func (s *State) unnamedUnrecorded(formerCutoff int64) (u unnamedLoss) {
 	if len(s.rules) > 0 {
-		unnamed.policies = []retention.Policy{retention.Policy(s.rules)}
+		u = u.withPolicy(retention.Policy(s.rules))
 	}
-	if s.LastForget != 0 || s.Generation != 0 { // or else it has had no series but those of its index
-		unnamed.spans = unnamed.spans.Union(retention.Before(u.reopened))
+	if formerCutoff > math.MinInt64 {
+		u = u.withPolicy(retention.NewPolicy([]Rule{{KeepFrom: formerCutoff, Current: true}}, nil))
 	}
-	return unnamed
+	return u
+}
+
+// Unrecorded returns the time in which a series may have lost points before there was a record. Only where it has no points
+// does that count, so a rule keeps the results there that it cannot work out, and stores and corrects the others.
+func (s *State) Unrecorded(name series.Series) retention.Spans {
+	s.mu.RLock()
+	u := s.unnamedLoss()
+	s.mu.RUnlock()
+	return u.unrecorded(name)
 }
 
 func (e *KeepLosses) apply(s *State, _ []byte) *Result {
 	if s.keepsLosses() {
 		return &Result{}
 	}
-	u := s.unrecordedBy(e.Now)
-	s.losses.unnamed = s.unnamedUnrecorded(u)
+	formerCutoff := s.formerCutoff(e.Now)
+	s.losses.unnamed = s.unnamedUnrecorded(formerCutoff)
 	for r := range s.eachSeries {
-		if lost := s.lostUnrecorded(r, u); !lost.Empty() {
+		if lost := s.lostUnrecorded(r, formerCutoff); !lost.Empty() {
 			s.losses.add(r.id, lossOf(0, lost))
 		}
 		s.reopen(r) // a rename may have left the purge time past the cut-off, and no write must land behind it

@@ -49,7 +49,7 @@ func (s *State) addSpelt(r *record, sv *sieve) {
 		s.v[i] = kept.keep(pointAt{series: r.id, t: s.t[i]}, one)
 	}
 	s.HeadBytes += kept.bytes() + int64(s.heads.Add(&r.head, s.t, s.v, s.Applied))
-	s.countInHead(r, s.t)
+	s.noteWritten(r, s.t)
 }
 
 // eachColumn goes through the columns of the write at hand whose series the group has.

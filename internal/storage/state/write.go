@@ -194,7 +194,7 @@ func (s *State) addColumns(w *Write, part []byte, sv *sieve, ordinal uint32) uin
 		retypes := s.changesType(r, col.Type, false)
 		if whole && !retypes && !col.NewTimes && r.head.HasShape(shape) && col.T[0] >= r.keepFrom {
 			s.HeadBytes += int64(s.heads.Follow(&r.head, col.T, s.reader.PackedValues(), s.Applied))
-			s.countInHead(r, col.T)
+			s.noteWritten(r, col.T)
 			continue
 		}
 		shape = r.head.Shape()
@@ -218,7 +218,7 @@ func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 	s.stored = s.heads.AppendStored(s.stored[:0], &r.head, col.T)
 	if len(s.stored) == 0 && sv.passes(r, col) {
 		s.HeadBytes += int64(s.heads.AddPacked(&r.head, col.T, s.reader.PackedTimes(), s.reader.PackedValues(), s.Applied))
-		s.countInHead(r, col.T)
+		s.noteWritten(r, col.T)
 		return true
 	}
 	col.V = s.reader.AppendValues(col.V[:0])
@@ -226,7 +226,7 @@ func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 	if len(s.fresh) > 0 {
 		s.t, s.v = head.AppendColumns(s.t[:0], s.v[:0], s.fresh)
 		s.HeadBytes += int64(s.heads.Add(&r.head, s.t, s.v, s.Applied))
-		s.countInHead(r, s.t)
+		s.noteWritten(r, s.t)
 	}
 	return false
 }
@@ -248,10 +248,15 @@ type scratch struct {
 // always has some.
 const freeLatePoints = 64
 
+// noteWritten is told the ascending times that a series' head has gained.
+func (s *State) noteWritten(r *record, t []int64) {
+	s.countInHead(r, t)
+	s.noteAdded(t[0], r)
+}
+
 // countInHead adds points at ascending times to the head's counters.
 func (s *State) countInHead(r *record, t []int64) {
 	s.HeadPoints += int64(len(t))
-	s.noteAdded(t[0], r)
 	if t[0] <= s.SealedLast && t[0] <= r.device.sealedLast {
 		s.countLate(r, t)
 	}
