@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/base/knownbug"
 )
 
 // restartWithTLS returns a node's new process ID, and what a client needs to trust it.
@@ -77,4 +79,45 @@ func TestADeleteKeepsOutJustTheEarlierPostsOverTLS(t *testing.T) {
 		_ = conn.Close()
 	}
 	s.wantOnlyPowerOf(others, `power{turbine=~"T1."}`, devices/2)
+}
+
+// Both senders give up after the delete. The node's kernel then has the same record of each, though only one had posted before it.
+func TestAPostWhoseTLSCloseComesAfterADeleteIsStoredInDoubt(t *testing.T) {
+	const paused = 1
+	s := newSite(t, 3)
+	pid, trust := s.restartWithTLS(paused)
+	post := func(conn *tls.Conn, line string) {
+		must(fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s", len(line), line))
+	}
+	var conns [2]*tls.Conn
+	for i := range conns {
+		conns[i] = must(tls.Dial("tcp", strings.TrimPrefix(s.URLs()[paused], "http://"), trust))
+		post(conns[i], fmt.Sprintf("m,turbine=T%d other=1 1", i))
+		s.check(must(http.ReadResponse(bufio.NewReader(conns[i]), nil)).Body.Close())
+	}
+	s.check(syscall.Kill(pid, syscall.SIGSTOP))
+	must(syscall.Wait4(pid, nil, syscall.WUNTRACED, nil))
+	post(conns[0], "m,turbine=T0 power=1 1")
+	time.Sleep(5 * time.Second)
+	others := must(client.New(client.Config{URLs: slices.Delete(slices.Clone(s.URLs()), paused, paused+1)}))
+	must(others.Delete(t.Context(), client.Deletion{Selectors: []string{"power"}}))
+	post(conns[1], "m,turbine=T1 power=1 1")
+	time.Sleep(500 * time.Millisecond)
+	for _, conn := range conns {
+		s.check(conn.CloseWrite())
+		s.check(conn.NetConn().(*net.TCPConn).CloseWrite())
+	}
+	s.check(syscall.Kill(pid, syscall.SIGCONT))
+	for _, conn := range conns {
+		s.wantText(string(must(io.ReadAll(conn))), "HTTP/1.1 ")
+		_ = conn.Close()
+	}
+	s.await("the correction", time.Minute, func() bool { return s.pointsOf(others, `power{turbine="T1"}`) == 1 })
+	var broken error
+	for deadline := time.Now().Add(30 * time.Second); broken == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if s.pointsOf(others, `power{turbine="T0"}`) > 0 {
+			broken = errors.New("the deleted point is back")
+		}
+	}
+	knownbug.Expect(t, "post_in_doubt_undoes_delete", broken, "the deleted point is back")
 }

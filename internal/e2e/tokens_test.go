@@ -125,7 +125,7 @@ func readsOf(route string) (requests []string) {
 	return requests
 }
 
-var snapshots = regexp.MustCompile(`A[A-Za-z0-9_-]{20,}`)
+var snapshots = regexp.MustCompile(`[AB][A-Za-z0-9_-]{20,}`)
 
 func TestNoRouteShowsWhatLiesOutsideAScope(t *testing.T) {
 	t.Parallel()

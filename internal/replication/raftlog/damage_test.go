@@ -69,6 +69,24 @@ func TestASoleVoterNoticesALostEnd(t *testing.T) {
 	}
 }
 
+func TestASoleVoterNoticesAPageThatALossOfPowerZeroed(t *testing.T) {
+	cfg, disk := testConfig(), vfs.NewCrashableMem()
+	cfg.FS = disk
+	l, _ := open(t, cfg)
+	check(t, l.Write([]Update{{State: &State{Members: Members{Voters: []cluster.NodeID{1}}}}}))
+	before := l.valid
+	for index := range uint64(3) {
+		check(t, l.Write([]Update{{Entries: []Entry{entry(1, index+1, 30)}}}))
+	}
+	cfg.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+	data := must(readFile(cfg.FS, l.segmentPath(1)))
+	clear(data[before:])
+	check(t, durable.WriteFile(cfg.FS, l.segmentPath(1), data))
+	if _, _, err := Open(cfg); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v, want damage", err)
+	}
+}
+
 func TestACopyInNameOrderOfARunningLogOpens(t *testing.T) {
 	closed, _, _ := soleVoter(t, 1)
 	l, _ := open(t, closed.cfg)

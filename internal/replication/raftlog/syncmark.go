@@ -14,8 +14,8 @@ import (
 )
 
 // A segment that has lost its end looks like one that was never longer. A replica with peers learns from them what it
-// lacks. For one without, a file, the sync mark, says how far the log was synced. It is written after each such sync, and is
-// not synced itself, so it may be behind or missing, but is never ahead. It lies beside the log's directory, so that it
+// lacks. For one without, a file, the sync mark, says how far the log was synced. It is written after each such sync, so it is
+// never ahead. It is synced too, since a write that a loss of power tears can ruin the earlier batches of its page. It lies beside the log's directory, so that it
 // also notices an older copy of that. Its name sorts first, so that it is not ahead in a copy that tar or rsync makes.
 const (
 	syncMarkName  = "0-synced"
@@ -71,10 +71,12 @@ func (l *Log) writeSyncMark(batch []Update) {
 			return
 		}
 		l.syncMark = file
+		_ = durable.SyncDir(l.cfg.FS, l.cfg.FS.PathDir(l.cfg.Dir))
 	}
 	le := binary.LittleEndian
 	data := le.AppendUint64(le.AppendUint64(l.scratch[:0], l.last), uint64(l.valid))
 	_, _ = l.syncMark.WriteAt(le.AppendUint64(data, xxhash.Sum64(data)), 0)
+	_ = l.syncMark.SyncData()
 }
 
 // checkSyncMark fails if the log that was replayed ends before what was once synced.

@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -8,7 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/paged"
 )
 
@@ -40,4 +44,30 @@ func TestAFileIsOpenedOnceHoweverManyReadersCome(t *testing.T) {
 	if opened := fs.opened.Load(); opened != 1 {
 		t.Errorf("the file was opened %d times", opened)
 	}
+}
+
+func TestASliceThatHoldsAnothersBytesIsNotServed(t *testing.T) {
+	c := newTestCluster(t)
+	s, refs := c.stores[1], [2]cluster.FileRef{}
+	for i := range refs {
+		w := c.stores[4].NewWriter(Job{Index: uint64(1 + i), Copies: 2, MaxPoints: 1 << 20, Holders: func(cluster.Span) []cluster.NodeID { return []cluster.NodeID{1, 2} }})
+		err := w.Add(t.Context(), cluster.OneWindow(0), 7, []int64{int64(10 + i)}, []float64{float64(2 + i)})
+		built, closing := w.Close(t.Context())
+		if err != nil || closing != nil {
+			t.Fatal(err, closing)
+		}
+		refs[i] = built[0].Ref
+	}
+	other, err := os.ReadFile(s.path(s.copies[refs[1].ID]))
+	if err == nil {
+		err = os.WriteFile(s.path(s.copies[refs[0].ID]), other, 0o600)
+	}
+	if err != nil || refs[0].Size != refs[1].Size {
+		t.Fatalf("the slices have %d and %d bytes: %v", refs[0].Size, refs[1].Size, err)
+	}
+	var broken error
+	if times, _, err := readAll(s, refs[0]); err == nil && times[0] != 10 {
+		broken = fmt.Errorf("the slice gave the time %d", times[0])
+	}
+	knownbug.Expect(t, "misplaced_block_is_served", broken, "the slice gave the time 11")
 }

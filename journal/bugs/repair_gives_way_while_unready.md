@@ -1,0 +1,22 @@
+# A node was not ready 90 s after its slices were damaged
+
+State: fixed
+
+**Found by** CI, once, in `scripts/race.sh`.
+
+**How it showed.** After the fault `damaged-slices`, a node was not ready in 90 s. The check did not print why, and its logs are gone. It did not show in four more tries, so **the cause is not proved**.
+
+**Likely causes, and what was done.**
+
+| Cause | Change |
+|---|---|
+| Repairs paused for up to 10 s, and then half of the time, while queries queued. Four race builds on three cores keep them queued | They give way only while the node is ready and no file is down to one copy |
+| An inventory had 2 s, and its failure was logged only at debug level | The time doubles, up to 16 s, while a group's inventories time out. This has no test of its own |
+| Readiness waits for every older seal or merge, and merges give way to queries too | Unchanged. `/ready` now says so |
+| A stall of 2 s begins the restore again | Unchanged. Files that were fetched stay |
+
+`/ready` now says what a restore waits for, and the check prints that.
+
+**Runs.** Ten runs of `scripts/race.sh` with those changes all passed, on three cores that builds shared for much of the time: in 293, 219, 173, 142, 149, 144, 196, 131, 170 and 178 s.
+
+**Test.** `TestRepairsGiveWayToQueriesOnlyWhileNothingIsAtRisk`.
