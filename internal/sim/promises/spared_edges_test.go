@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -303,4 +305,25 @@ func TestADeadDeviceKeepsItsValuesUntilARenameEnds(t *testing.T) {
 		record(true)
 		s.check()
 	})
+}
+
+func TestAnOlderArchiveLeavesAValueBeforeALoggedOne(t *testing.T) {
+	t.Parallel()
+	var shown error
+	result := simulateShape(2, inOneWindow, func(r *rig) {
+		s := newSparing(r)
+		s.flagBesidePower(12)
+		s.setRule("flag", 20)
+		s.setRule("flag", 0)
+		s.store(reading{fieldOf(0, "flag"), spareSlot(1), "7"})
+		s.setRule("flag", 6)
+		got, _, err := r.heldStates("", spareSlot(6), spareSlot(6), spareSlot(spareSlots))
+		r.Must(err)
+		shown = sameLines("the states", got, s.model.states(spareSlot(6), spareSlot(spareSlots)))
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	lacking := sameLines("the states", nil, []string{stateLine(fieldOf(0, "flag"), spareSlot(6), spareSlot(12), "7")})
+	knownbug.Expect(t, "longer_retention_after_reload_loses_held_value", shown, regexp.QuoteMeta(lacking.Error()))
 }

@@ -1,0 +1,15 @@
+# A value in the kept time hides the last expired one
+
+State: partly fixed
+
+**Found by** a tester of the core, a model.
+
+**How it showed.** A rule of 30 days was a slip. The history was loaded again, and a year was set. The mode that held when that year began was then missing for 265 days.
+
+**Cause.** A series spares one value, and the later won. The first rule had logged one that now lay in the kept time.
+
+**Fix.** Such a value gives way once its point is stored again. An earlier one that a restore brings first waits for that.
+
+**Still open.** If the later point is not loaded again, the earlier one leaves no value when it expires. No wrong one holds. [lost-spans](../lost-spans.md#what-it-cannot-do) says why.
+
+**Test.** `TestALongerRuleSparesTheLastPointBeforeItsCutOff` and `TestAnEarlierValueWaitsUntilTheLoggedOneIsAPointAgain`. `TestAnOlderArchiveLeavesAValueBeforeALoggedOne` is expected to fail.
