@@ -107,3 +107,30 @@ func TestCSVIsInfluxDBs(t *testing.T) {
 		t.Errorf("a statement's error gave %d %s", status, text)
 	}
 }
+
+func TestALargeIntegerLiteralIsComparedAsInInfluxDB(t *testing.T) {
+	var lines []string
+	for i, k := range []int64{1 << 53, 1<<53 + 2, 1<<53 + 4, -1 << 53, -1<<53 - 2, 7} {
+		lines = append(lines, fmt.Sprintf("m k=%di,f=%[1]d,n=%di %[2]d", k, i))
+	}
+	s, theirs := besideInfluxd(t, lines)
+	for _, literal := range []string{"9007199254740993", "9007199254740994", "9007199254740995", "(-9007199254740993)", "9223372036854775807"} {
+		for _, op := range []string{"=", "!=", "<", "<=", ">", ">="} {
+			for _, condition := range []string{"k " + op + literal, literal + op + " k", "f " + op + literal} {
+				s.wantAsInfluxd(theirs, `SELECT n FROM m WHERE `+condition+` OR n = 5`)
+			}
+		}
+	}
+	s.wantAsInfluxd(theirs, `SELECT count(k) FROM (SELECT k FROM m) WHERE k < 9007199254740993`)
+}
+
+func TestATagThatASubquerysRowLacksIsAsInInfluxDB(t *testing.T) {
+	s, theirs := besideInfluxd(t, []string{"m,site=a,id=1 v=1 1", "m,site=b,id=2 v=2 2", "m,id=3 v=3 3", "m,id=3 v=4 4"})
+	for _, inner := range []string{
+		`v, site FROM m`, `* FROM m`, `v FROM m GROUP BY site`, `v, site FROM m GROUP BY site`, `mean(v) AS v FROM m GROUP BY *`, `top(v, site, 3) AS v FROM m`,
+	} {
+		for _, where := range []string{`v > 0`, `site != 'a'`, `site !~ /a/`, `site = '' OR site = 'b'`, `'a' != site OR v = 4`} {
+			s.wantAsInfluxd(theirs, `SELECT v, site FROM (SELECT `+inner+`) WHERE `+where, `SELECT sum(v) FROM (SELECT `+inner+`) WHERE `+where)
+		}
+	}
+}

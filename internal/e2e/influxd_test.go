@@ -106,22 +106,6 @@ func (s *site) askByGroup(server, statement string) ([]influxTable, string) {
 
 var groupLimit = regexp.MustCompile(` S(LIMIT|OFFSET) \d+`)
 
-// nullForLackingTags mends a listed difference in InfluxDB's answer: it gives "" for a tag that a subquery's row lacks.
-func nullForLackingTags(statement string, tables []influxTable) {
-	if !strings.Contains(statement, "FROM (") {
-		return
-	}
-	for _, table := range tables {
-		for _, row := range table.Values {
-			for i, column := range table.Columns {
-				if row[i] == "" && (column == "site" || column == "turbine") {
-					row[i] = nil
-				}
-			}
-		}
-	}
-}
-
 // differs returns the first difference beyond rounding, or "".
 func differs(got, want []influxTable) string {
 	if len(got) != len(want) {
@@ -191,7 +175,6 @@ func compareWithInfluxd(t *testing.T, statements int, odd []string, random func(
 			ask = s.askByGroup
 		}
 		want, theirRefusal := ask(theirs, statement)
-		nullForLackingTags(statement, want)
 		if sums := passOnEmptyWindows(statement, got, want); sums != nil {
 			whole, _ := ask(theirs, windowClauses.ReplaceAllString(statement, ""))
 			if difference := differs(sums, columnSums(whole)); difference != "" {

@@ -56,7 +56,6 @@ func TestStatementsOnTextAgreeWithInfluxdOrNameTheCause(t *testing.T) {
 		statement := textStatement(rng)
 		got, refusal := s.askInflux(s.URLs()[0], statement)
 		want, _ := s.askInflux(theirs, statement)
-		nullForLackingTags(statement, want)
 		if refusal != "" {
 			if !strings.Contains(statement, "FROM (") || !strings.Contains(refusal, "move the condition into the subquery") {
 				t.Errorf("%s\n\tgave %s", statement, refusal)

@@ -113,7 +113,7 @@ func appendCell(b []byte, c plan.Cells, row int) []byte {
 		return append(b, "null"...)
 	case c.Text == nil:
 		return appendValue(b, c.V[row])
-	case c.Text[row] == "":
+	case c.Text[row] == "" && !c.Grouped:
 		return append(b, "null"...)
 	}
 	return append(b, marshal(c.Text[row])...)

@@ -85,7 +85,7 @@ func (c *conditions) test(e ql.Expr) (term, error) {
 			return left, err
 		}
 		right, err := side(e.RHS)
-		return apply(e.Op.String(), left, right), err
+		return applyExactly(e, left, right), err
 	}
 	return c.value(e)
 }

@@ -85,7 +85,7 @@ func appendPackedCell(b []byte, c plan.Cells, row int) []byte {
 			return msgp.AppendString(b, s)
 		}
 	case c.Text != nil:
-		if c.Text[row] != "" {
+		if c.Text[row] != "" || c.Grouped {
 			return msgp.AppendString(b, c.Text[row])
 		}
 	case math.Abs(c.V[row]) <= 1<<53 && math.Float64bits(float64(int64(c.V[row]))) == math.Float64bits(c.V[row]):

@@ -112,6 +112,7 @@ func (s *session) selectTyped(ctx context.Context, st *ql.SelectStatement) ([]pl
 	if inner != nil {
 		if from, err = s.planSubquery(ctx, inner, st); err == nil {
 			err = from.refuseTextIn(st.Condition)
+			st.Condition = from.withoutNullTags(st.Condition)
 		}
 	}
 	if err != nil {
@@ -140,10 +141,13 @@ func (s *session) selectChosen(ctx context.Context, st *ql.SelectStatement, sel 
 	if err != nil {
 		return nil, err
 	}
-	if sel.from != nil {
-		sel.from.markRowsFor(q.compiled)
+	if sel.from == nil {
+		return s.Tables(ctx, &q.Statement)
 	}
-	return s.Tables(ctx, &q.Statement)
+	sel.from.markRowsFor(q.compiled)
+	tables, err := s.Tables(ctx, &q.Statement)
+	sel.from.markGroupedTags(q.compiled, tables)
+	return tables, err
 }
 
 func (s *session) chooseFor(ctx context.Context, st *ql.SelectStatement, from *subquery) (selection, error) {

@@ -11,7 +11,7 @@ import (
 
 // integersIn returns those of the names in a condition that are integers, if that matters.
 func (s *session) integersIn(ctx context.Context, sel selection, where ql.Expr) (map[string]bool, error) {
-	if !hasOperator(where, ql.DIV, ql.MOD) {
+	if !hasOperator(where, ql.DIV, ql.MOD) && !hasInexactInteger(where) {
 		return nil, nil
 	}
 	var held []string

@@ -27,6 +27,7 @@ type Table struct {
 type Cells struct {
 	V       []float64
 	Text    []string
+	Grouped bool        // Text is a tag that a subquery was grouped by, so "" is a value
 	Strings *spell.Book // if not nil, V has the codes of a field's text
 	text    *Cells      // if not nil, the column has both kinds of a field: see At
 }

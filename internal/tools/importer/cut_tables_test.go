@@ -19,7 +19,7 @@ func TestATableStoresNothingWhereverItIsCut(t *testing.T) {
 				t.Fatalf("%q stored %s, with the error %v", table[:end], f, err)
 			}
 		}
-		if report := must(f.load(t, table, opts)); report.Refused > 0 || int(report.Points) != strings.Count(table, "\n")-1 {
+		if report := must(f.load(t, table, opts)); report.Refused > 0 || report.Points != strings.Count(table, "\n")-1 {
 			t.Errorf("%q stored %s", table, f)
 		}
 	}
