@@ -81,7 +81,6 @@ type chain struct {
 	turbine          int
 	raw, short, long level
 	finalEpisodes    map[int64]float64 // as they were last seen
-	episodesFinalTo  int64
 }
 
 // chains is the model of chainRules.
