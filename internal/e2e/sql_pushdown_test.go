@@ -172,9 +172,11 @@ func TestSQLTotalsOverTimeFollowTheLines(t *testing.T) {
 		"SELECT energy(power, time), energy(power, time) FILTER (WHERE wind > 3) FROM m":                       "[[83 53]]",
 		"SELECT energy(power, time), coalesce(max(power), -1) FROM m GROUP BY date_trunc('hour', time) ORDER BY date_trunc('hour', time)": "" +
 			"[[13 8] [15 8] [25 -1] [30 30] [0 30]]",
-		"SELECT count(*) FROM (SELECT energy(power, time) FROM m GROUP BY date_trunc('hour', time)) r":                         "[[5]]",
-		"SELECT count(*) FROM (SELECT time_weighted_mean(power, time) FROM m GROUP BY date_trunc('hour', time)) r":             "[[4]]",
-		"SELECT count(*), count(w) FROM (SELECT time_weighted_mean(power, time) w FROM m GROUP BY date_trunc('hour', time)) r": "[[4 4]]",
+		"SELECT e FROM (SELECT date_trunc('hour', time) h, energy(power, time) e FROM m GROUP BY 1) r WHERE h = '1970-01-01 02:00Z'": "[[25]]",
+		"SELECT energy(power, time) FROM m GROUP BY turbine, time::date HAVING turbine = 'B' AND time::date = '1970-01-01'":          "[[8]]",
+		"SELECT count(*) FROM (SELECT energy(power, time) FROM m GROUP BY date_trunc('hour', time)) r":                               "[[5]]",
+		"SELECT count(*) FROM (SELECT time_weighted_mean(power, time) FROM m GROUP BY date_trunc('hour', time)) r":                   "[[4]]",
+		"SELECT count(*), count(w) FROM (SELECT time_weighted_mean(power, time) w FROM m GROUP BY date_trunc('hour', time)) r":       "[[4 4]]",
 	} {
 		if got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: text}, pushing); fmt.Sprint(got.Rows) != want {
 			t.Errorf("%s gave %v, %v; want %s", text, got.Rows, got.Err, want)

@@ -6,7 +6,7 @@ mutant own-hold query/scan/item.go 'cmp.Or(in.Hold, d.Hold)' 'cmp.Or(d.Hold)' ./
 # A derived value goes by the values that hold.
 pointwise=(./internal/gateway -run GoesByTheValuesThatHold)
 stored_totals=(./internal/gateway -run CountOnlyUnderTheirCondition)
-mutant pointwise-early gateway/snapshot.go 'min(q.topo.InUse(), cluster.Version7)' 'q.topo.InUse()' ./internal/gateway -run KeepsItsRuleForFormulas
+mutant pointwise-early gateway/snapshot.go 'min(cmp.Or(q.topo.RaisedFrom, q.topo.InUse()), cluster.Version7)' 'cmp.Or(q.topo.InUse())' ./internal/gateway -run KeepsItsRuleForFormulas
 mutant pointwise-one-side query/scan/pointwise.go '!noValue && !untrue &&' '!noValue && !untrue && false &&' "${pointwise[@]}"
 mutant pointwise-hold-ends sampling/derive/expiring.go 'e.source = nil; e.until < e.last' 'e.source = nil; false' "${pointwise[@]}"
 mutant pointwise-renewed sampling/derive/program.go 'return max(in.Hold, p.Hold)' 'return in.Hold' "${pointwise[@]}"
@@ -24,7 +24,7 @@ mutant enders-uncarried query/scan/lasts.go 'own.EndedBy(last, e.atSameTime)' 'o
 mutant enders-unmarked sampling/derive/stream.go '(!whole || c.marked)' '(!whole)' ./internal/gateway -run KeepsItsRuleForFormulas
 mutant enders-tie sampling/derive/ended.go 'case e.AtSameTime:' 'case false:' ./internal/gateway -run HeldValuesEqualTheModel
 mutant enders-hide-points query/worker/scan.go 'plan.TakesPoints() && t.hidesPoints()' 'false' ./internal/gateway -run HeldValuesEqualTheModel
-mutant enders-early gateway/scan.go 'q.metadata, q.topo.Has(cluster.Version7))' 'q.metadata, true)' ./internal/gateway -run TextEndsNoNumberUntil
+mutant enders-early gateway/scan.go 'q.metadata, q.has(cluster.Version7))' 'q.metadata, true)' ./internal/gateway -run TextEndsNoNumberUntil
 mutant stored-hold gateway/scan.go 'it.Limit(with, q.metadata,' 'it.Limit(with, q.topo.Metadata,' ./internal/sim/promises -run HeldValuesUnderFaults
 mutant coverage-members sampling/fold/coverage.go 'max(1, c.members[group])' 'min(1, c.members[group]+1)' ./internal/gateway -run HeldValuesEqualTheModel
 mutant influxql-both-kinds query/plan/kinds.go 'if q.Sel.Over != nil {' 'if true {' ./internal/e2e -run AWordMarksAnOutage

@@ -75,7 +75,7 @@ func (t table) addAggregates() {
 			}
 		}
 		// Only the cluster knows how long a point holds, so these have no body.
-		t.add("energy time_weighted_mean", f8, nil, f8, by).with(func(f *tree.Function) { f.Kind, f.MakesGroups = tree.Aggregating, f.Name == "energy" })
+		t.add("energy time_weighted_mean", f8, nil, f8, by).with(func(f *tree.Function) { f.Kind, f.DrawsLines = tree.Aggregating, true })
 	}
 }
 

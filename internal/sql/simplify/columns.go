@@ -34,7 +34,7 @@ func prune(n tree.Node, need []int) (_ tree.Node, has []int) {
 		return merged(pruned.(*tree.Project)), need
 	case *tree.Aggregate:
 		_, calls := split(need, len(n.Groups))
-		calls = union(calls, groupMakers(n))
+		calls = union(calls, lineCalls(n))
 		pruned, _ := overInput(&tree.Aggregate{Input: n.Input, Groups: n.Groups, Calls: pick(n.Calls, calls)}, nil)
 		return pruned, joined(upTo(len(n.Groups)), len(n.Groups), calls)
 	case *tree.Window:
@@ -65,10 +65,10 @@ func prune(n tree.Node, need []int) (_ tree.Node, has []int) {
 	return renumbered(tree.MapInputs(n, pruneAll), nil), upTo(len(n.Types()))
 }
 
-// groupMakers returns the calls without which an aggregate could have fewer rows.
-func groupMakers(n *tree.Aggregate) (calls []int) {
+// lineCalls returns the calls by which an aggregate's groups bear on each other.
+func lineCalls(n *tree.Aggregate) (calls []int) {
 	for i, c := range n.Calls {
-		if c.Func.MakesGroups && len(n.Groups) > 0 {
+		if c.Func.DrawsLines && len(n.Groups) > 0 {
 			calls = append(calls, i)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardline/shardline/internal/sql/function"
 	"github.com/shardline/shardline/internal/sql/tree"
+	"github.com/shardline/shardline/internal/sql/value"
 )
 
 // maxMovedSize bounds a condition that moves below a projection, where it grows by the expressions that it reads.
@@ -26,7 +27,14 @@ func pushDown(n tree.Node, where []tree.Expr) tree.Node {
 		below, where = translate(where, func(i int) tree.Expr { return n.Exprs[i] })
 	case *tree.Aggregate:
 		if len(n.Groups) > 0 {
-			below, where = translate(where, func(i int) tree.Expr { return at(n.Groups, i) })
+			lines := lineCalls(n) != nil // a line keeps to its labels, but not to its window
+			below, where = translate(where, func(i int) tree.Expr {
+				key := at(n.Groups, i)
+				if label, ok := key.(*tree.Column); lines && (!ok || label.Of != value.Text) {
+					return nil
+				}
+				return key
+			})
 		}
 	case *tree.Window:
 		below, where = translate(where, among(n.Partition))

@@ -53,8 +53,8 @@ type Function struct {
 	TakesNulls bool
 	// Stable says that the result also depends on the settings or the catalog.
 	Stable bool
-	// MakesGroups says that an aggregate can give a group that has no row, so that it matters even if nothing reads it.
-	MakesGroups bool
+	// DrawsLines says that an aggregate joins rows from one window to the next. A window then depends on others' rows, and may have none.
+	DrawsLines bool
 
 	// Eval is the body of a Scalar.
 	Eval Body
