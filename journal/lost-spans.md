@@ -52,7 +52,7 @@ The model found the first three, and testers the rest.
 - A shelved slice seemed to have points of a device that a split had taken, which then had a record in two groups. A record by name also showed in snapshots from before it came.
 - The marker ignored a kind of the field that had left the index.
 - A group that began its record just after a move gave one to the series that had left, and its backups failed.
-- The marker ended the very points that it stood for, once those were loaded again. A span now counts as undone if the series has points in it again. By the bounds of runs, that can be wrong for a sparse archive that lies around it.
+- The marker ended the very points that it stood for, once those were loaded again. A span of several points now counts as undone if the series has points in it again. By the bounds of runs, that can be wrong for a sparse archive that lies around it.
 - A group that release 0.7.0 had restored had no expiry of its own, so rules erased 271 of 271 final means at the upgrade.
 - We then counted all time before a former cut-off as lost. One lifted rule for another measurement kept 71 of 100 days from getting statistics, and those points later expired.
   That guess now only keeps results from being erased. Its cost is that statistics of that time outlast a delete of their points.

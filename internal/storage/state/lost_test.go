@@ -161,6 +161,19 @@ func TestNoMarkerEndsLostPointsThatAreStoredAgain(t *testing.T) {
 	x.wantLogged(mode.Stale(), retention.Value{})
 }
 
+// The run lies around the lost point, and does not have it.
+func TestAnOlderArchiveIsStillEndedByALostPoint(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.keepFrom(100)
+	x.write(mode, true, 20, 40)
+	x.erase(mode, 30, 50)
+	x.keepFrom(0)
+	x.apply(&Begin{})
+	job, run := x.s.Applied, manifest.RunInfo{Series: x.s.index.find(mode).id, Count: 2, First: 10, Last: 60}
+	x.apply(&Bulk{Job: job, Checked: job, Files: []manifest.Built{{Ref: cluster.FileRef{ID: cluster.FileID{Job: job}}, Runs: []manifest.RunInfo{run}}}})
+	x.wantLogged(mode.Stale(), retention.Value{Has: true, T: 20, V: standIn})
+}
+
 // A restore brings the point that is too old first.
 func TestAnEarlierValueWaitsUntilTheLoggedOneIsAPointAgain(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")

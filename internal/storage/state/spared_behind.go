@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Once a cut-off has gone back, the logged value may lie in the kept time, and its point may be stored again. Then the value
@@ -65,11 +66,15 @@ func (s *State) noteAdded(first int64, gaining ...*record) {
 }
 
 // noteReturned takes the latest lost spans for undone, as far as the series has points among them again, and they have left no value.
+// A marker in the place of a lost marker, or of a single point, ends nothing that those would not.
 func (s *State) noteReturned(r *record) {
+	if series.IsStale(r.name) {
+		return
+	}
 	for lost, value := s.lostNow(r), s.sparings.now(r.id).Value; len(lost.Undeleted) > 0; lost = s.lostNow(r) {
 		last := lost.Undeleted[len(lost.Undeleted)-1]
 		from := max(last.First, r.keepFrom)
-		if value.Within(last.Last, math.MaxInt64) && !isStandIn(r, value) || !s.mayStoreNow(r, from, last.Last) {
+		if last.First == last.Last || value.Within(last.Last, math.MaxInt64) || !s.mayStoreNow(r, from, last.Last) {
 			return
 		}
 		if value.Within(last.First, from-1) && from > last.First {
