@@ -58,7 +58,7 @@ mutant import-respelled tools/importer/guess/column.go 'c.spelled &&' 'false &&'
 mutant import-offset-as-date tools/importer/parse/layout.go 'offsetAsDate.MatchString(shape)' 'false' ./internal/tools/importer -run NoMissingPart
 mutant import-folded-tags tools/importer/loader/blanks.go 'case c.Format == reader.Workbook:' 'case false:' ./internal/tools/importer -run FoldedButNotMerged
 mutant import-lone-blanks tools/importer/loader/check.go 'c.blanks.check(), ' '' ./internal/tools/importer -run TagsOfTwoFiles
-mutant import-zone-words tools/importer/guess/zonetext.go 'return !timeWord.MatchString(word) })' 'return false })' ./internal/tools/importer -run OfTheZone
+mutant import-zone-words tools/importer/guess/zonetext.go 'return !timeWord.MatchString(word) })' 'return false })' ./internal/tools/importer -run HeadingIsAccountedFor
 mutant import-whole-title tools/importer/guess/zonetext.go ' && titleGrammar.MatchString(tokens)' '' ./internal/tools/importer -run AnyOtherWord
 mutant import-whole-heading tools/importer/guess/zonetext.go ' && len(keep(words, isKnown)) == len(words)' ' && len(keep(words, isKnown)) >= 0' ./internal/tools/importer -run KeepsItsFraction
 mutant import-no-summer tools/importer/guess/statedzone.go 'changes && !s.fixed' 'changes' ./internal/tools/importer -run OverrulesNothing

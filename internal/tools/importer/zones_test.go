@@ -164,6 +164,7 @@ func TestEveryWordOfATimesHeadingIsAccountedFor(t *testing.T) {
 	}
 	expect(t, "Zeitzone: Europe/Berlin\nLokale Zeit"+row, Options{}, "v 2024-07-01T10:00:00=1")
 	expect(t, "time_qqq;v\n2024-07-01T12:00+02:00;1\n", Options{}, "v 2024-07-01T10:00:00=1")
+	expect(t, "time;v\n[qqq];[kW]\n2024-07-01 12:00;1\n", Options{}, "!--timezone")
 }
 
 func TestARemarkOnTheClockIsAskedAboutInManyLanguages(t *testing.T) {
