@@ -59,6 +59,8 @@ func TestEpisodesChangeNoAnswerAboutAField(t *testing.T) {
 	s.wantAnswer(0, rootToken, "POST /write?precision=s m,site=south later=1 60", "204")
 	s.wantOnly(s.listing(rootToken, `later`)(), "south", "!_alerts")
 	s.asRoot("rule", "delete", "power")
+	s.asRoot("field", "set", "power", "--hold", "1s", "--yes")
+	s.wantAnswer(0, rootToken, `POST /api/v1/states {"series": ["power{_measurement=\"_alerts\"}"], "start": 130000000000, "end": 140000000000}`, "200", `"v":[1]`)
 	s.wantOnly(s.listing(rootToken, `power`)(), "north", "!_alerts")
 	s.wantOnly(s.listing(rootToken, `power{_measurement=~"m|_alerts"}`)(), `"m"`, "_alerts")
 }

@@ -9,7 +9,7 @@ mutant rights-set-aside rules/round.go ' || r.setAside(l, j)' '' "${one_series[@
 mutant rights-failure-holds storage/state/watch_failed.go 'has && f.holds(all[at])' 'has && at < 0' "${one_series[@]}"
 mutant rights-smaller-steps rules/round.go 'min(most, l.mostWith(m.Device))' 'most+0' ./internal/rules
 mutant rights-shorter-steps rules/round.go 'longest > 0 &&' 'false &&' ./internal/rules
-mutant rights-work-in-doubt rules/group.go 'r.report.Live, r.report.Cleared, r.report.Mended = false, nil, nil' 'r.report = rule.Report{}' ./internal/sim/promises -run TestStatisticsFollowCorrectionsWhile
+mutant rights-work-in-doubt rules/group.go 'r.report.Added = append(r.report.Added, r.report.Done...)' 'r.report.Done, r.unfinished = nil, false' ./internal/sim/promises -run TestStatisticsFollowCorrectionsWhile
 mutant rights-reserve storage/home/results.go 'err != nil && results != nil' 'false && results != nil' ./internal/sim/promises -run TestARuleAndFullDisks
 mutant rights-lapse rules/service.go ' || p.Lapsed' '' "${week[@]}"
 mutant rights-lapse-series storage/state/watch_failed.go 's.Since >= f.lapsedBefore' 'true' "${week[@]}"

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -51,6 +52,9 @@ func (it *Item) forLine(name series.Series) *Item {
 		return it
 	}
 	hold := it.holdOf(name.Name, it.Hold)
+	if hold != 0 && name.ValueOf(series.MeasurementLabel) == selector.EpisodeMeasurement { // its alert may bear a field's name
+		hold = limit(it.Hold)
+	}
 	if it.byHold == nil {
 		it.byHold = map[int64]*Item{}
 	}
