@@ -91,7 +91,9 @@ func TestAPostWhoseTLSCloseComesAfterADeleteIsStoredInDoubt(t *testing.T) {
 	for i := range conns {
 		conns[i] = must(tls.Dial("tcp", strings.TrimPrefix(s.URLs()[paused], "http://"), trust))
 		post(conns[i], fmt.Sprintf("m,turbine=T%d other=1 1", i))
-		s.check(must(http.ReadResponse(bufio.NewReader(conns[i]), nil)).Body.Close())
+		answer, err := http.ReadResponse(bufio.NewReader(conns[i]), nil)
+		s.check(err)
+		s.check(answer.Body.Close())
 	}
 	s.check(syscall.Kill(pid, syscall.SIGSTOP))
 	must(syscall.Wait4(pid, nil, syscall.WUNTRACED, nil))

@@ -246,7 +246,8 @@ func TestARevokedTokensOpenStreamsEnd(t *testing.T) {
 		req.Header.Set("Accept-Encoding", "identity")
 		return http.DefaultClient.Do(req)
 	}
-	export := must(post("/api/v1/export", strings.NewReader(`{"series": ["x"]}`)))
+	export, err := post("/api/v1/export", strings.NewReader(`{"series": ["x"]}`))
+	s.check(err)
 	defer export.Body.Close()
 
 	body, sender := io.Pipe()
