@@ -233,7 +233,8 @@ func (s *Service) Alerts(ctx context.Context) (*rule.Alerts, error) {
 	}
 	var open []found
 	replies, led := s.survey(ctx, true)
-	all.Unevaluated = err != nil || s.missesAlerts(c, caller, replies, led)
+	all.Unevaluated = err != nil
+	s.noteUnevaluated(all, c, caller, replies, led)
 	for g, reply := range replies {
 		if reply == nil || !led[g] && !slices.ContainsFunc(reply.Rules, func(in progress) bool { return in.Until != 0 }) {
 			return nil, cluster.Errorf(cluster.Unavailable, "no replica of group %d that knows its alerts answers", g)

@@ -159,7 +159,7 @@ type Status struct {
 // Alerts lists those that are open.
 type Alerts struct {
 	Open []Open `json:"alerts"`
-	// Until is set if some group's leader did not answer. The list then lacks what has happened since that time.
+	// Until is set if some group's leader did not answer, or is late. The list then lacks what has happened since that time.
 	Until int64 `json:"until,omitempty"`
 	// Unevaluated says that the list may be wrong, as a rule that may read the caller's series is not evaluated up to the present.
 	Unevaluated bool `json:"unevaluated,omitempty"`
