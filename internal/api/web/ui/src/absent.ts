@@ -1,11 +1,13 @@
-// Names the series that a panel has no line for, though they had points before. A stopped turbine must not just vanish.
+// Names the series that a panel has no line for. A stopped turbine must not just vanish.
 import type { Answer, Question } from "./api";
+import { type Devices, deviceKey } from "./devices";
 import { withNeighbours } from "./gaps";
 import { fetchWholeChart } from "./parts";
-import { type Line, naturally, type Series, selectorOf, shortNames, upTo } from "./series";
+import { deviceNames, type Line, naturally, type Series, selectorOf, shortNames, upTo } from "./series";
 import { floorTo, formatTime, type Range, SECOND } from "./time";
 
 const MOST_NAMED = 5;
+const MOST_LEFT_OUT = 50;
 
 /** An answer's series, each with its last point. A curve tells neither, so it takes a chart. */
 export async function fetchKnown(answer: Answer, series: Question["series"], signal: AbortSignal): Promise<Line[]> {
@@ -15,13 +17,27 @@ export async function fetchKnown(answer: Answer, series: Question["series"], sig
   return fetchKnown(await fetchWholeChart(question, signal), series, signal);
 }
 
+function lastTime(line: Line, range: Range): bigint | undefined {
+  const { t } = withNeighbours(line);
+  return t[upTo({ t }, range.end - 1n) - 1];
+}
+
+/** Words the devices for which a formula is not drawn, and has had no point that describeAbsent could tell of. */
+export function describeLeftOut({ all, truncated }: Devices, known: Line[], drawn: Series[], range: Range): string {
+  const told = new Set([...drawn, ...known.filter((line) => lastTime(line, range) !== undefined)].map(deviceKey));
+  const names = deviceNames([...all.values()]);
+  const left = [...all.keys()].flatMap((key, i) => (told.has(key) ? [] : [names[i]!])).sort(naturally);
+  const more = left.length > MOST_LEFT_OUT ? ` and ${(left.length - MOST_LEFT_OUT).toLocaleString("en")} more` : "";
+  const named = `The formula leaves out ${left.slice(0, MOST_LEFT_OUT).join(", ")}${more}, where an input has no value or Where is not met.`;
+  const unchecked = "There are too many series to name every device that the formula leaves out.";
+  return [left.length > 0 && named, truncated && unchecked].filter(Boolean).join(" ");
+}
+
 /** Words those of the known series that had begun and are not drawn. The one that stopped last comes first. */
 export function describeAbsent(known: Line[], drawn: Series[], range: Range, zone: string): string {
   const keys = new Set(drawn.map(selectorOf));
   const absent = known.flatMap((line, index) => {
-    if (keys.has(selectorOf(line))) return [];
-    const { t } = withNeighbours(line);
-    const last = t[upTo({ t }, range.end - 1n) - 1];
+    const last = keys.has(selectorOf(line)) ? undefined : lastTime(line, range);
     return last === undefined ? [] : [{ index, last }];
   });
   if (absent.length === 0) return "";

@@ -143,12 +143,14 @@ export async function fetchTable<Lists>(path: "aggregate" | "states", request: o
   const wide = ["t", "start", "end", "duration", "bin", "first_t", "last_t"];
   // Quote what JSON.parse would round. Inside a string, this pattern's quotes would be escaped.
   const lists = new RegExp(`("(?:${wide.join("|")})":\\s*)\\[([^\\]]*)\\]`, "g");
-  const { snapshot, series } = JSON.parse(new TextDecoder().decode(body).replace(lists, '$1"$2"'));
+  const text = new TextDecoder().decode(body).replace(lists, '$1"$2"');
+  const { snapshot, start = 0, end = 0, series } = JSON.parse(quoteBounds(text));
   for (const row of series) {
     row.labels = new Map(Object.entries(row.labels ?? {}));
     for (const key of wide) row[key] = row[key] ? row[key].split(",").map(BigInt) : [];
   }
-  return { snapshot: snapshot as string, rows: series as (Series & Lists)[], headers, millis };
+  const range: Range = { start: BigInt(start), end: BigInt(end) };
+  return { snapshot: snapshot as string, range, rows: series as (Series & Lists)[], headers, millis };
 }
 
 /** JSON, with bigints as numbers. */
@@ -262,10 +264,12 @@ async function send(path: string, signal: AbortSignal, question?: string, method
   }
 }
 
+/** Quotes the bounds of ranges, which JSON.parse would round. Inside a string, this pattern's quotes would be escaped. */
+const quoteBounds = (json: string) => json.replace(/("(?:start|end)":\s*)(-?\d+)/g, '$1"$2"');
+
 export function parseRefusal(status: number, text: string): Refusal {
   try {
-    // Quote the times, which JSON.parse would round. Inside a string, this pattern's quotes would be escaped.
-    const body = JSON.parse(text.replace(/("(?:start|end)":\s*)(-?\d+)/g, '$1"$2"'));
+    const body = JSON.parse(quoteBounds(text));
     const listed: Record<keyof Unreachable, string>[] = body.unreachable ?? [];
     const unreachable = listed.map(({ series, start, end }) => ({ series, start: BigInt(start), end: BigInt(end) }));
     return new Refusal(body.code, body.message ?? `HTTP ${status}`, unreachable, body.silent_nodes);

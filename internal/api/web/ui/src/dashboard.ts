@@ -66,7 +66,10 @@ export class Dashboard {
   });
 
   private readonly tree = new Tree((place) => this.choose((view) => goTo(view, place)));
-  private readonly alerts = new Alerts((settingsFor) => this.choose(settingsFor));
+  private readonly alerts = new Alerts(
+    (settingsFor) => this.choose(settingsFor),
+    () => this.view.tz,
+  );
   private readonly pickers = new Pickers((label, value) =>
     this.choose((view) => setVariables(view, new Map([[label, value]]))),
   );
@@ -110,7 +113,11 @@ export class Dashboard {
     byId("library").onclick = () => openLibrary(() => this.board.refresh());
     byId("settings").onclick = () => openSettings(this.view, (settings) => this.change(settings));
     await finishSignIn();
-    offerSignIn(() => this.begin());
+    offerSignIn(() => {
+      this.alerts.forget();
+      this.pickers.forget();
+      this.begin();
+    });
     await this.begin();
   }
 

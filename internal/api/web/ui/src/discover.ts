@@ -31,17 +31,17 @@ function spread(all: string[]): string[] {
 
 /** A selector of this series alone. */
 export async function exactSelector(series: Series, signal: AbortSignal): Promise<string> {
-  return selector(series.name, await exactMatchers(series, selectorOf(series), signal));
+  return selector(series.name, await exactMatchers(series, [selectorOf(series)], signal));
 }
 
 /** A selector of the series of one device alone. */
 export async function exactDevice(device: Series, signal: AbortSignal): Promise<string> {
-  return allWith(await exactMatchers(device, allWith(labelMatchers(device)), signal));
+  return allWith(await exactMatchers(device, [allWith(labelMatchers(device))], signal));
 }
 
-/** Rules out the labels that other series within a selector have besides these. */
-async function exactMatchers(series: Series, within: string, signal: AbortSignal): Promise<string[]> {
-  const labels = await fetchLabels([within], signal, "all");
+/** Rules out the labels that other series within some selectors have besides these. */
+export async function exactMatchers(series: Series, within: string[], signal: AbortSignal): Promise<string[]> {
+  const labels = await fetchLabels(within, signal, "all");
   const absent = labels.filter((label) => !series.labels.has(label)).map((label) => matcher(label, "=", ""));
   return [...labelMatchers(series), ...absent];
 }

@@ -127,6 +127,9 @@ export async function checkItems(text: string, options: Options, signal: AbortSi
   await fetchChart({ series, start: 0n, end: 1n, method: "m4", points: 1 }, signal);
 }
 
+/** AND and OR go by one side, so they may give lines though a name is wrong. */
+export const mayHideField = ({ formula, where }: Options) => /\b(and|or)\b/i.test(`${formula} ${where}`);
+
 /** To the node, a field that no device has is no error: it just gives no points. */
 export async function misspelt(text: string, options: Options, signal: AbortSignal): Promise<Mistake | undefined> {
   if (!options.formula && !options.against) return undefined;

@@ -9,10 +9,15 @@ export function gapsFor(setting: string): bigint | "step" | undefined {
   return setting === "auto" ? "step" : parseDuration(setting) || undefined;
 }
 
-/** What is drawn of a line: its points and the edges of its outages. */
-export interface Trace extends Points {
+export interface Course extends Points {
   /** The points that are not joined to the next. */
   breaks: Set<number>;
+}
+
+/** What is drawn of a line: its points and the edges of its outages. */
+export interface Trace extends Course {
+  /** If its values hold, the pen follows these corners, which are no points. */
+  held?: Course;
   /** Its values at the chart's left and right edge, where it runs on to a point beyond. */
   enters?: number;
   leaves?: number;
@@ -112,5 +117,5 @@ export function clipped(trace: Trace, range: Range): Trace {
 }
 
 export function isBlank(trace: Trace): boolean {
-  return trace.t.length === 0 && trace.enters === undefined;
+  return trace.t.length === 0 && trace.enters === undefined && !trace.held?.t.length;
 }

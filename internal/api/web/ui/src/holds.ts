@@ -1,8 +1,10 @@
 // How long the values that a panel uses hold: as its Hold says, or else as the cluster has stored. Points never tell.
 // With neither, a state lasts until the next, and a number counts only at its own time, which is right under any hold.
+
+import { isEpisodes } from "./episodes";
 import type { StoredFields } from "./fields";
 import { inputsOf, Mistake } from "./formulas";
-import { labelText, QUOTED, splitSelectors } from "./series";
+import { labelText, QUOTED, type Series, splitSelectors } from "./series";
 import { formatLength, parseDuration } from "./time";
 import { unquoted } from "./titles";
 import type { Options } from "./view";
@@ -75,10 +77,17 @@ export function inputHolds(options: Options, bound: Map<string, string>, fields:
 }
 
 /** That of a field's timelines. A limit with no name is for them only if the panel has no inputs. */
-export function timelineHold(name: string, options: Options, fields: StoredFields): Hold {
-  const given = givenHolds(options);
-  const unnamed = inputsOf(options).size === 0 ? given.get("") : undefined;
-  return { name, field: name, isState: true, given: given.get(name) ?? unnamed, stored: fields.get(name)?.hold };
+export function timelineHold(series: Series, options: Options, fields: StoredFields): Hold {
+  const hold = lineHold(series, options, fields);
+  const unnamed = inputsOf(options).size === 0 ? givenHolds(options).get("") : undefined;
+  return { ...hold, isState: true, given: hold.given ?? unnamed };
+}
+
+/** That of a stored series' line. Episodes have no limit, even if a field of their name has one. */
+export function lineHold(series: Series, options: Options, fields: StoredFields): Hold {
+  const { name } = series;
+  const given = isEpisodes(series) ? "forever" : givenHolds(options).get(name);
+  return { name, field: name, isState: false, given, stored: fields.get(name)?.hold };
 }
 
 export const isUnknown = ({ given, stored }: Hold) => given === undefined && stored === undefined;

@@ -1,5 +1,5 @@
 // Draws traces. Each keeps its own times: one axis shared by 200 series would hold 200 times as many cells.
-import type { Trace } from "./gaps";
+import type { Course, Trace } from "./gaps";
 import { timePosition, type ValueScale } from "./ticks";
 import type { Range } from "./time";
 
@@ -26,12 +26,12 @@ export interface Frame {
 export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, pen: number): void {
   const { width, height } = canvas;
   const context = canvas.getContext("2d")!;
-  const marks = new Path2D();
+  const wedges = new Path2D();
   const markAll = trace.t.length * MARK_SPACING * devicePixelRatio < width;
   const radius = 2 * devicePixelRatio;
   const wedge = WEDGE * devicePixelRatio;
   let travel = 0;
-  let [lastX, lastY] = [0, 0];
+  let [lastX, lastY, lastWedge] = [0, 0, -1];
   const heightOf = (value: number) => (1 - (trace.scale ?? frame.scale).position(value)) * height;
   context.beginPath();
   const level = new Path2D();
@@ -50,41 +50,51 @@ export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, pen
     context.moveTo(0, heightOf(trace.enters));
     context.lineTo(width, heightOf(trace.leaves));
   }
-  for (let i = 0; i < trace.t.length; i++) {
-    const x = timePosition(trace.t[i]!, frame.range) * width;
-    const y = heightOf(trace.v[i]!);
-    const starts = i === 0 || trace.breaks.has(i - 1);
+  const xOf = (t: bigint) => timePosition(t, frame.range) * width;
+  // One path of many marks takes far longer to fill than each by itself, and a pixel needs only one.
+  const marked = new Set<number>();
+  const mark = (x: number, y: number) => {
+    const pixel = Math.round(y) * (width + 1) + Math.round(x);
+    if (marked.has(pixel)) return;
+    marked.add(pixel);
+    const dot = new Path2D();
+    dot.arc(x, y, radius, 0, 2 * Math.PI);
+    context.fill(dot);
+  };
+  context.fillStyle = trace.color!;
+  const course = trace.held ?? trace;
+  for (let i = 0; i < course.t.length; i++) {
+    const [x, y] = [xOf(course.t[i]!), heightOf(course.v[i]!)];
+    const starts = i === 0 || course.breaks.has(i - 1);
     if (starts) context.moveTo(x, y);
     else context.lineTo(x, y);
-    if (i > 0 && starts && x - lastX < wedge) {
-      const middle = (lastX + x) / 2;
-      marks.moveTo(middle - wedge / 2, height);
-      marks.lineTo(middle, height - wedge);
-      marks.lineTo(middle + wedge / 2, height);
+    const middle = (lastX + x) / 2;
+    if (i > 0 && starts && x - lastX < wedge && middle - lastWedge >= 1) {
+      wedges.moveTo(middle - wedge / 2, height);
+      wedges.lineTo(middle, height - wedge);
+      wedges.lineTo(middle + wedge / 2, height);
+      lastWedge = middle;
     }
     lastX = x;
     travel += Math.abs(y - lastY);
     lastY = y;
     // A run with no width would otherwise be invisible.
     const alone = starts && (i > 0 || trace.enters === undefined);
-    if (markAll || (alone && runWidth(trace, i, frame.range) * width < 1)) {
-      marks.moveTo(x + radius, y);
-      marks.arc(x, y, radius, 0, 2 * Math.PI);
-    }
+    if (alone && runWidth(course, i, frame.range) * width < 1) mark(x, y);
   }
+  if (markAll) for (const [i, t] of trace.t.entries()) mark(xOf(t), heightOf(trace.v[i]!));
   context.strokeStyle = trace.color!;
-  context.fillStyle = trace.color!;
   context.lineWidth = travel > NOISY_TRAVEL * width ? 1 : pen;
   context.lineJoin = "bevel";
   context.stroke();
-  context.fill(marks);
+  context.fill(wedges);
   context.setLineDash(DASHES.map((length) => length * devicePixelRatio));
   context.stroke(level);
   context.setLineDash([]);
 }
 
 /** The share of the range covered by the unbroken run that starts at a point. */
-function runWidth(trace: Trace, first: number, range: Range): number {
+function runWidth(trace: Course, first: number, range: Range): number {
   let last = first;
   while (last < trace.t.length - 1 && !trace.breaks.has(last)) last++;
   return timePosition(trace.t[last]!, range) - timePosition(trace.t[first]!, range);

@@ -1,17 +1,18 @@
 // A panel: its selectors, its chart or the reason that it has none, its legend and its cost.
-import { describeAbsent, fetchKnown } from "./absent";
+import { describeAbsent, describeLeftOut, fetchKnown } from "./absent";
 import { type Answer, type Bins, type Figures, fetchSeries } from "./api";
 import { type Holding, HoldNotes } from "./asking";
 import { type Band, outlineOf } from "./band";
 import { Colors } from "./colors";
 import { csvFile, formatValue } from "./csv";
 import { binName, type CurveLine, curveLayout } from "./curve";
+import { type Devices, fetchDevices } from "./devices";
 import { button, cancelOnEscape, download, element, singleButton, wrappable } from "./dom";
 import { curvesToDraw, linesToDraw } from "./drawing";
 import { explain, plainly } from "./explain";
 import { bands, missingParts, report } from "./failure";
 import type { StoredFields } from "./fields";
-import { describeBindings, located, Mistake, misspelt } from "./formulas";
+import { describeBindings, located, Mistake, mayHideField, misspelt } from "./formulas";
 import { isBlank, type Trace } from "./gaps";
 import type { Limit } from "./holds";
 import { briefTime, briefValue } from "./hover";
@@ -28,7 +29,16 @@ import { fileNameOf, titleOf, titleWith } from "./titles";
 import { unitsOf, withUnit } from "./units";
 import { METHODS, type Options, type PanelView, type View } from "./view";
 
-const NOTHING = { t: new BigInt64Array(), v: new Float64Array(), enters: undefined, leaves: undefined };
+const NOTHING = {
+  held: undefined,
+  t: new BigInt64Array(),
+  v: new Float64Array(),
+  enters: undefined,
+  leaves: undefined,
+};
+
+/** A live formula lists its devices this often. */
+const DEVICES_MS = 60_000;
 
 export type Remembering = "step" | "amend" | "undo";
 
@@ -95,6 +105,7 @@ export class Panel {
   private states: Timeline[] = [];
   /** What it says of the text that it leaves out, once that has been looked up for this view. */
   private unshownText?: string;
+  private devices?: { listed: Devices; askedAt: number };
   private zone = "UTC";
 
   constructor(
@@ -147,7 +158,11 @@ export class Panel {
   }
 
   get usesHolds(): boolean {
-    return Boolean(this.options.formula || this.options.against) || this.states.length > 0;
+    return (
+      Boolean(this.options.formula || this.options.against) ||
+      this.states.length > 0 ||
+      this.traces.some(({ held }) => held)
+    );
   }
 
   get failed(): boolean {
@@ -186,6 +201,7 @@ export class Panel {
     if (state === "loading") {
       this.legend.setFigures(new Map());
       this.doubted = splitSelectors(this.filled);
+      this.devices = undefined;
       this.unshownText = this.options.formula ? "" : undefined;
     }
     this.csv.disabled = state === "loading" || this.shown.length === 0;
@@ -194,7 +210,7 @@ export class Panel {
   show(answer: Answer, view: View, around: Surroundings): void {
     this.held = answer;
     const { bins, doubt } = answer;
-    const holds = [...(answer.holds ?? []), ...(around.timelineHolds ?? [])];
+    const holds = [...(answer.holds ?? []), ...(around.timelineHolds ?? []), ...(around.levelHolds ?? [])];
     const { range, lines, traces } = bins ? curvesToDraw(answer) : linesToDraw(answer, view, around);
     if (this.root.dataset.state !== "refreshing") this.cost.textContent = this.absent.textContent = "";
     this.replace("ready", range, lines, traces, view, { ...around, bins, holds, doubt });
@@ -209,26 +225,29 @@ export class Panel {
     const selectors = splitSelectors(this.filled);
     if (selectors.length === 1 && answer.lines.length > 0) this.doubted = [];
     const series = answer.formulas?.length ? answer.formulas : selectors;
+    const isBare = this.lines.length === 0;
     try {
-      const [figures, known, mistake, unshown, ...listings] = await Promise.all([
+      const [figures, known, devices, mistake, unshown, ...listings] = await Promise.all([
         this.lines.length > 0 ? fetchAllFigures(series, answer, signal) : new Map(),
         this.lines.length > 0 ? fetchKnown(answer, series, signal) : [],
-        this.lines.length > 0 ? undefined : misspelt(this.filled, this.options, signal),
+        this.options.formula ? this.listDevices(signal) : undefined,
+        isBare || mayHideField(this.options) ? misspelt(this.filled, this.options, signal) : undefined,
         this.unshownText ?? (answer.bins ? "" : describeUnshownText(selectors, this.states, signal)),
         ...this.doubted.map((text) => fetchSeries([text], 1, signal, "all")),
       ]);
       if (signal.aborted) return;
       this.legend.setFigures(figures);
       this.showCost(answer, figures, view);
-      this.absent.textContent = describeAbsent(known, this.lines, answer.asked, view.tz);
+      const leftOut = devices && !(mistake && isBare) ? describeLeftOut(devices, known, this.lines, answer.asked) : "";
+      this.absent.textContent = `${describeAbsent(known, this.lines, answer.asked, view.tz)} ${leftOut}`.trim();
       const unknown = this.doubted.filter((_, i) => listings[i]!.series.length === 0);
       const text = unknown.length > 0 ? `No series matches ${unknown.join(" or ")}. Check the spelling.` : "";
       const none = unknown.length === selectors.length;
       this.doubted = unknown;
       if (none) this.message.replaceChildren(element("p", {}, text));
-      else if (mistake) this.message.replaceChildren(...explain(mistake), this.mendButton());
+      else if (mistake && isBare) this.message.replaceChildren(...explain(mistake), this.mendButton());
       this.unshownText = unshown;
-      this.warning.textContent = none ? "" : `${text} ${unshown}`.trim();
+      this.warning.textContent = none ? "" : [text, !isBare && mistake?.message, unshown].filter(Boolean).join(" ");
     } catch (error) {
       if (signal.aborted) return;
       this.legend.setFigures(new Map());
@@ -257,6 +276,13 @@ export class Panel {
     this.plot.destroy();
     this.legend.destroy();
     this.root.remove();
+  }
+
+  private async listDevices(signal: AbortSignal): Promise<Devices> {
+    if (!this.devices || performance.now() > this.devices.askedAt + DEVICES_MS) {
+      this.devices = { askedAt: performance.now(), listed: await fetchDevices(this.filled, signal) };
+    }
+    return this.devices.listed;
   }
 
   private mendButton(): HTMLElement {

@@ -24,6 +24,12 @@ export class Pickers {
     for (const [label, input] of this.inputs) input.value = variables.get(label)!;
   }
 
+  /** Takes away what was suggested under another token. */
+  forget(): void {
+    this.running.abort();
+    for (const input of this.inputs.values()) input.list!.replaceChildren();
+  }
+
   private picker(label: string, index: number): HTMLElement {
     const list = element("datalist", { id: `values-${index}` });
     const input = element("input", { placeholder: "Any", spellcheck: false, autocapitalize: "off" });

@@ -20,7 +20,8 @@ function extentOf(traces: Trace[]): Extent {
   let [low, high] = [Infinity, -Infinity];
   for (const trace of traces) {
     // Points beyond the range count only for a line that has none in it.
-    const values = trace.v.length > 0 ? trace.v : [trace.enters, trace.leaves].filter((v) => v !== undefined);
+    const { v } = trace.held ?? trace;
+    const values = v.length > 0 ? v : [trace.enters, trace.leaves].filter((end) => end !== undefined);
     for (const value of values) {
       if (value < low) low = value;
       if (value > high) high = value;

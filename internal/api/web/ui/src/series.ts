@@ -112,3 +112,15 @@ export function shortNames(all: Series[]): string[] {
     counts.get(name) === 1 ? name : nameOf(all[i]!, (label, value) => matcher(label, "=", value)),
   );
 }
+
+/** Names each device by the values of its own labels, and by more where two would then read alike. */
+export function deviceNames(devices: Series[]): string[] {
+  const values = ({ labels }: Series, hidden: boolean) =>
+    [...labels].flatMap(([label, value]) => (hidden || !label.startsWith("_") ? [value] : [])).join(" · ");
+  const spellings = devices.map((one) => [values(one, false), values(one, true), `{${labelMatchers(one).join(",")}}`]);
+  const owners = new Map<string, Set<string>>();
+  for (const all of spellings) {
+    for (const name of all) owners.set(name, (owners.get(name) ?? new Set<string>()).add(all.at(-1)!));
+  }
+  return spellings.map((all) => all.find((name) => name && owners.get(name)!.size === 1) ?? all.at(-1)!);
+}

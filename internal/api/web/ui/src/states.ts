@@ -34,10 +34,10 @@ export function stateOf(value: string | number): string {
   return misleads ? JSON.stringify(value) : value;
 }
 
-/** Reads the states at a chart's snapshot. holdOf gives the hold to ask for, by a field's name. */
+/** Reads the states at a chart's snapshot. holdOf gives the hold to ask for. */
 export async function fetchTimelines(
   series: string[],
-  holdOf: (name: string) => string | undefined,
+  holdOf: (series: Series) => string | undefined,
   answer: Answer,
   signal: AbortSignal,
 ): Promise<Timeline[]> {
@@ -45,15 +45,15 @@ export async function fetchTimelines(
   const listing = await fetchHeldSeries(series, 2 * MOST_TIMELINES, signal);
   const listed = listing.series.map((one): Timeline => ({ ...one, spans: [] }));
   // A request has one hold for all its series.
-  const holds = new Set(listed.length > 0 ? listed.map(({ name }) => holdOf(name)) : [undefined]);
+  const holds = new Set(listed.length > 0 ? listed.map(holdOf) : [undefined]);
   const read = async (hold: string | undefined): Promise<Timeline[]> => {
     const request = { series, hold, type: "all", snapshot: answer.snapshot };
     const rows = await fetchSpans(request, answer, signal).catch((error) => {
       if (refusedAs(error, "over_budget")) return fetchWindows(request, answer, signal);
       throw error;
     });
-    for (const { name } of rows) holds.add(holdOf(name));
-    return rows.filter(({ name }) => holdOf(name) === hold);
+    for (const row of rows) holds.add(holdOf(row));
+    return rows.filter((row) => holdOf(row) === hold);
   };
   const rows: Timeline[] = [];
   for (const hold of holds) rows.push(...(await read(hold)));
@@ -72,7 +72,7 @@ export async function fetchTimelines(
     .filter(({ spans }) => spans.length > 0);
 }
 
-const presentOf = ({ headers }: Answer) => dateOf(headers) ?? now();
+export const presentOf = ({ headers }: Answer) => dateOf(headers) ?? now();
 const pastOf = (answer: Answer) => ({ start: answer.asked.start, end: clamp(presentOf(answer), answer.asked) });
 
 async function fetchSpans(request: object, answer: Answer, signal: AbortSignal): Promise<Timeline[]> {

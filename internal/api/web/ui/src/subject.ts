@@ -1,7 +1,8 @@
 // What a panel's selectors and options stand for in a request, and whether a hold that nobody has given matters there.
-import { fetchHeldSeries, fetchTable, type Question, rangeAsked, refusedAs, wholeOf } from "./api";
+import { fetchHeldSeries, fetchTable, type Question, refusedAs, wholeOf } from "./api";
 import { binsFor } from "./curve";
 import { distinctDevices } from "./devices";
+import { namesEpisodes } from "./episodes";
 import type { StoredFields } from "./fields";
 import { bindingsOf, checkItems, itemsFor } from "./formulas";
 import { givenHolds, type Hold, inDoubt, inputHolds, requested } from "./holds";
@@ -53,8 +54,12 @@ export async function planFor(
       return { series: itemsFor(selectors, options, limits), bins, hold: bins && limits[bins.of] };
     };
     // A formula of one field has just that field's times.
-    const doubted = bins || holds.length > 1 ? inDoubt(holds) : [];
-    return { subject: subjectWith(doubted), holds, ...(await weigh(doubted, subjectWith, moment, signal)) };
+    const doubted = () => (bins || holds.length > 1 ? inDoubt(holds) : []);
+    let weighed = await weigh(doubted(), subjectWith, moment, signal);
+    const episodes = await episodesAmong(weighed.doubt?.holds ?? [], selectors, options, signal);
+    for (const hold of episodes) hold.stored = "forever";
+    if (episodes.length > 0) weighed = await weigh(doubted(), subjectWith, weighed.moment, signal);
+    return { subject: subjectWith(doubted()), holds, ...weighed };
   } catch (error) {
     // The refusal should be of what the user wrote.
     if (refusedAs(error, "bad_request")) await checkItems(text, options, signal);
@@ -73,8 +78,22 @@ async function boundFields(options: Options, signal: AbortSignal): Promise<Map<s
   return new Map(await Promise.all(pairs));
 }
 
+/** The inputs that are an alert's episodes, which last until the next. */
+async function episodesAmong(holds: Hold[], devices: string[], options: Options, signal: AbortSignal) {
+  const found = holds.map(({ name, field }) => {
+    const bound = bindingsOf(options).get(name);
+    return namesEpisodes(field, bound ? [bound] : devices, signal);
+  });
+  return (await Promise.all(found)).flatMap((is, i) => (is ? [holds[i]!] : []));
+}
+
 /** A longer hold only adds points. So if the shortest and the longest give equally many, every hold gives the same. */
-async function weigh(doubted: Hold[], subjectWith: (instants: Hold[]) => Subject, when: Moment, signal: AbortSignal) {
+async function weigh(
+  doubted: Hold[],
+  subjectWith: (instants: Hold[]) => Subject,
+  when: Moment,
+  signal: AbortSignal,
+): Promise<Pick<Plan, "moment" | "doubt">> {
   if (doubted.length === 0) return { moment: when };
   const { count: total, moment } = await countPoints(subjectWith([]), when, signal);
   const droppedBy = async (some: Hold[]) => total - (await countPoints(subjectWith(some), moment, signal)).count;
@@ -86,7 +105,7 @@ async function weigh(doubted: Hold[], subjectWith: (instants: Hold[]) => Subject
 
 async function countPoints({ series, bins, hold }: Subject, when: Moment, signal: AbortSignal) {
   const request = { series, ...when, bins: bins && wholeOf(bins), hold, by: [], type: "number", functions: ["count"] };
-  const { rows, snapshot, headers } = await fetchTable<{ count: number[] }>("aggregate", request, signal);
+  const { rows, snapshot, range } = await fetchTable<{ count: number[] }>("aggregate", request, signal);
   const count = rows.flatMap((row) => row.count).reduce((a, b) => a + b, 0);
-  return { count, moment: { ...rangeAsked(when, headers), snapshot } };
+  return { count, moment: { ...range, snapshot } };
 }

@@ -2,10 +2,12 @@
 import { type Answer, fetchHeldSeries, fetchSeries } from "./api";
 import { type Band, fetchBand } from "./band";
 import { type Edges, fetchEdges } from "./edges";
+import { isEpisodes } from "./episodes";
 import type { StoredFields } from "./fields";
 import { type Hold, stated, timelineHold } from "./holds";
+import { fetchLevels, type Levels } from "./levels";
 import { learnPaces, type Paces } from "./pace";
-import { selectorOf, splitSelectors } from "./series";
+import { type Series, selectorOf, splitSelectors } from "./series";
 import { fetchTimelines, type Timeline } from "./states";
 import { fetchHolding, type HoldsOn } from "./stops";
 import { type Doubt, planFor } from "./subject";
@@ -16,6 +18,9 @@ export interface Surroundings {
   paces?: Paces;
   /** Set for a formula. */
   holdsOn?: HoldsOn;
+  levels?: Levels;
+  /** Those of the levels' fields. */
+  levelHolds?: Hold[];
   timelines?: Timeline[];
   /** Those of the timelines' fields. */
   timelineHolds?: Hold[];
@@ -26,6 +31,7 @@ export interface Surroundings {
 }
 
 const NO_PACES = "Lines may break where there is no outage, as the sensors' pace could not be read.";
+const NO_LEVELS = "Lines may slope where a value held, as the holds could not be read.";
 const NO_STOPS = "Points are not joined, as the times at which the formula holds could not be read.";
 
 export async function fetchSurroundings(
@@ -43,16 +49,17 @@ export async function fetchSurroundings(
     without(NO_STOPS)(error);
     return () => false;
   };
-  const [edges, paces, holdsOn, states, fleet] = await Promise.all([
+  const [edges, paces, holdsOn, held, states, fleet] = await Promise.all([
     fetchEdges(answer, signal),
     view.gaps === "auto" ? learnPaces(answer, signal).catch(without(NO_PACES)) : undefined,
     options.formula && answer.lines.length > 0 ? fetchHolding(answer, signal).catch(joinNone) : undefined,
+    fetchLevels(answer, text, options, fields, signal).catch(without(NO_LEVELS)),
     timelinesFor(answer, text, options, fields, signal).catch(without("No states.")),
     options.band ? bandFor(answer, options.band, options, fields, signal).catch(without("No band.")) : undefined,
   ]);
   if (options.states && states?.timelines.length === 0)
     without("No states.")(`Nothing that ${options.states} matches has a known state then.`);
-  return { edges, paces, holdsOn, ...states, ...fleet, lacks };
+  return { edges, paces, holdsOn, ...held, ...states, ...fleet, lacks };
 }
 
 async function bandFor(
@@ -88,9 +95,9 @@ async function timelinesFor(
   const selectors = [...splitSelectors(options.states ?? ""), ...own.filter((_, i) => isText[i])];
   if (selectors.length === 0) return { timelines: [] };
   const stored = await fields;
-  const holdOf = (name: string) => timelineHold(name, options, stored);
-  const timelines = await fetchTimelines(selectors, (name) => stated(holdOf(name)), answer, signal);
-  return { timelines, timelineHolds: [...new Set(timelines.map(({ name }) => name))].map(holdOf) };
+  const holdOf = (series: Series) => timelineHold(series, options, stored);
+  const timelines = await fetchTimelines(selectors, (series) => stated(holdOf(series)), answer, signal);
+  return { timelines, timelineHolds: timelines.filter((one) => !isEpisodes(one)).map(holdOf) };
 }
 
 /** Names the text that has no timeline because its selector picks numbers too. */

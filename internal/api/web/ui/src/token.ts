@@ -3,6 +3,10 @@ import { byId } from "./dom";
 import { hasProvider, returnFromProvider, visitProvider } from "./provider";
 
 const KEY = "shardline-token";
+/** Keeps the link that was open before the user signed in. */
+const LINK_KEY = "shardline-link";
+/** Marks the entry of the history that a sign-out loads afresh. */
+const SIGNED_OUT = "signed out";
 let asking: Promise<boolean> | undefined;
 let failedVisit: string | undefined;
 /** Takes away all that was read with the token before. */
@@ -14,6 +18,7 @@ export function currentToken(): string | null {
 
 /** Keeps or forgets a token. Without one, the user has declined, and only the button asks again. */
 function settle(token: string | undefined): void {
+  if (token && sessionStorage.getItem(LINK_KEY) === null) sessionStorage.setItem(LINK_KEY, location.hash);
   if (token) sessionStorage.setItem(KEY, token);
   else sessionStorage.removeItem(KEY);
   byId("ask-token").hidden = Boolean(token);
@@ -36,14 +41,26 @@ async function offerProvider(): Promise<void> {
   button.hidden = !(await hasProvider());
 }
 
-/** Sets up the buttons that sign in and out. onChange is called after those, and when a refused token has gone. */
+/** Loads the page afresh, so that no part of it can keep what the user read, typed or opened. */
+function signOut(): void {
+  const link = sessionStorage.getItem(LINK_KEY) ?? "";
+  document.documentElement.hidden = true;
+  settle(undefined);
+  for (const storage of [sessionStorage, localStorage]) {
+    for (const key of Object.keys(storage)) if (key.startsWith("shardline-")) storage.removeItem(key);
+  }
+  history.replaceState(SIGNED_OUT, "", location.pathname + link);
+  location.reload();
+}
+
+/** Sets up the buttons that sign in and out. onChange is called after a sign-in, and when a refused token has gone. */
 export function offerSignIn(onChange: () => void): void {
   changed = onChange;
   byId("sign-out").hidden = !currentToken();
-  byId("sign-out").onclick = () => {
-    settle(undefined);
-    changed();
-  };
+  byId("sign-out").onclick = signOut;
+  if (history.state === SIGNED_OUT && !currentToken()) settle(undefined);
+  // Back may bring a page that the browser has kept whole from before a sign-out.
+  addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
   byId("ask-token").onclick = async () => {
     byId("ask-token").hidden = true;
     if (await replaceToken(currentToken())) changed();

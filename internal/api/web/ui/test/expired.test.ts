@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { after, before } from "node:test";
 import type { Browser } from "playwright-core";
-import { cost, pageTests, repeat, shows, visit } from "./driver";
+import { cost, inked, pageTests, repeat, shows, visit } from "./driver";
 import { type Cluster, declare, startBrowser, startCluster, write } from "./rig";
 
 let browser: Browser;
@@ -32,6 +32,12 @@ after(() => Promise.all([browser?.close(), cluster?.stop()]));
 pageTest("a panel of text keeps its timeline", async (page) => {
   await visit(page, link({ panel: "mode" }));
   await shows(page, ".states li", "RUN");
+});
+
+pageTest("a number keeps its level", async (page) => {
+  await visit(page, link({ panel: "rated" }));
+  assert.deepEqual([await inked(page, 0, 0.1), await inked(page, 0.9, 1)], [true, true]);
+  await shows(page, ".legend", "T1");
 });
 
 pageTest("a formula's selectors pick each device once", async (page) => {
