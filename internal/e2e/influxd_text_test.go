@@ -71,13 +71,16 @@ func TestStatementsOnTextAgreeWithInfluxdOrNameTheCause(t *testing.T) {
 }
 
 func TestABareNameMeansWhatItsWeeksHaveAsInInfluxDB(t *testing.T) {
-	s, theirs := besideInfluxd(t, []string{`m mode=1,power=1 1`, `m mode="RUN",power=2 3000000`})
+	s, theirs := besideInfluxd(t, []string{`m mode=1,power=1 1`, `m mode="RUN",power=2 3000000`, `notes note="oil" 3000000`})
 	for _, columns := range []string{"mode", "mode, power", "*", "last(mode)", "count(mode), sum(power)"} {
 		s.wantAsInfluxd(theirs, "SELECT "+columns+" FROM m WHERE time > 30d", "SELECT "+columns+" FROM m WHERE time < 1d",
 			"SELECT * FROM (SELECT "+columns+" FROM m) WHERE time > 30d")
 	}
+	if rows, refusal := s.askInflux(s.URLs()[0], "SELECT mean(mode) FROM m WHERE time > 30d"); len(rows) > 0 || refusal != "" {
+		t.Errorf("the mean of a field's numbers, in weeks that have none, is %v %s", rows, refusal)
+	}
 	s.wantRows("farm", map[string]string{
-		`SELECT mean(mode) FROM m WHERE time > 30d`: "text has only", `SELECT top(power, mode, 1) FROM m WHERE time > 30d`: "is a field",
+		`SELECT mean(note) FROM notes WHERE time > 30d`: "text has only", `SELECT top(power, mode, 1) FROM m WHERE time > 30d`: "is a field",
 	})
 }
 

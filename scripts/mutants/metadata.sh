@@ -6,7 +6,7 @@ mutant metadata-version node/metadata.go '!t.Has(cluster.Version7)' 'false' ./in
 mutant metadata-round gateway/snapshot.go 'round.Metadata.RevisionNumber()' 'then.Metadata.RevisionNumber()' ./internal/sim/promises -run AStandbyShowsTheMetadata
 mutant metadata-retreat backup/standby_round.go 'sb.LastShown(), sb.Round.Metadata,' 'sb.LastShown(), f.Control.Topology().Metadata,' ./internal/sim/promises -run AStandbyShowsTheMetadata
 mutant metadata-scope gateway/fields.go 'q.readable != nil ||' '' ./internal/e2e -run FieldsAndDeviceLabels
-mutant metadata-forever node/metadata.go '&& expires && !req.Yes' '&& expires && false' ./internal/e2e -run FieldsAndDeviceLabels
+mutant metadata-forever node/metadata.go 'endsForever(old, field) && !req.Yes' 'endsForever(old, field) && false' ./internal/e2e -run FieldsAndDeviceLabels
 mutant metadata-restore backup/restore.go 't.Metadata = told.Metadata' '' ./internal/e2e -run RestoresBringWhat
 mutant metadata-own-backup backup/metadata.go 'b.ClusterID == t.ClusterID' 'false' ./internal/e2e -run RestoresBringWhat
 mutant markers-hidden storage/state/kinds.go 'series.IsStale(name) != (*kinds == series.OnlyStale)' 'false' ./internal/e2e -run StaleMarkersEndValues
