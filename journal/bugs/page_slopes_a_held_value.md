@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Lines joined points, and never looked at holds.
 
-**Fix.** Such a field is [drawn as levels](../levels-on-the-page.md), from `states` at the chart's snapshot.
+**Fix.** Such a field is [drawn as levels](../holds-on-the-page.md#drawing-a-value-that-holds), from `states` at the chart's snapshot.
 
 **Tests.** `levels.test.ts` and `expired.test.ts`.
 
