@@ -44,3 +44,4 @@ A cluster whose index is fuller than 80% keeps its results' series, but a new de
 ## Cost
 
 A claim adds its scope to the rule's record. A write's header grows by one byte. A query that may pick an alert's name takes one to three more rounds, and others take a comparison for each alert.
+On three nodes of a busy machine with 1,000 devices, the median chart of one series took 1.1 to 1.6 ms, with rules or without. It took 1.8 ms for a field with a namesake alert, and 2.9 ms for episodes by their name alone.
