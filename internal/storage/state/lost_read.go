@@ -103,14 +103,25 @@ func (s *State) pickLosses(sel *LostSelection) (records []*record, others []seri
 			}
 		}
 	}
-	if len(sel.Exact) == 0 {
-		records = s.index.series
-		others = slices.Collect(maps.Keys(s.losses.forgotten))
-	} else {
-		records = slices.Compact(slices.SortedFunc(slices.Values(records), compareRecords))
+	switch {
+	case len(sel.Exact) > 0:
+	case len(sel.Devices) == 0:
+		return s.index.series, slices.SortedFunc(maps.Keys(s.losses.forgotten), series.Compare)
+	default:
+		for _, key := range sel.Devices {
+			if d := s.index.devices[key]; d != nil {
+				records = append(records, d.series...)
+			}
+		}
+		for name := range s.losses.forgotten {
+			if _, listed := slices.BinarySearch(sel.Devices, name.Device); listed {
+				others = append(others, name)
+			}
+		}
 	}
+	slices.SortFunc(records, compareRecords)
 	slices.SortFunc(others, series.Compare)
-	return records, slices.Compact(others)
+	return slices.Compact(records), slices.Compact(others)
 }
 
 func (rd *reading) lossOf(r *record) Loss {
