@@ -17,6 +17,8 @@ export async function fetchKnown(answer: Answer, series: Question["series"], sig
   return fetchKnown(await fetchWholeChart(question, signal), series, signal);
 }
 
+const measurementOf = ({ labels }: Series) => labels.get("_measurement") ?? "";
+
 function lastTime(line: Line, range: Range): bigint | undefined {
   const { t } = withNeighbours(line);
   return t[upTo({ t }, range.end - 1n) - 1];
@@ -25,8 +27,17 @@ function lastTime(line: Line, range: Range): bigint | undefined {
 /** Words the devices for which a formula is not drawn, and has had no point that describeAbsent could tell of. */
 export function describeLeftOut({ all, truncated }: Devices, known: Line[], drawn: Series[], range: Range): string {
   const told = new Set([...drawn, ...known.filter((line) => lastTime(line, range) !== undefined)].map(deviceKey));
-  const names = deviceNames([...all.values()]);
-  const left = [...all.keys()].flatMap((key, i) => (told.has(key) ? [] : [names[i]!])).sort(naturally);
+  // A selector of labels also picks masts and statistics, which must not crowd out the one turbine.
+  const whole = new Map<string, number>();
+  for (const one of all.values()) whole.set(measurementOf(one), (whole.get(measurementOf(one)) ?? 0) + 1);
+  for (const [key, one] of all) if (told.has(key)) whole.delete(measurementOf(one));
+  for (const [name, count] of whole) if (!name || count < 2) whole.delete(name);
+  const single = [...all].filter(([, one]) => !whole.has(measurementOf(one)));
+  const names = deviceNames(single.map(([, one]) => one));
+  const left = [
+    ...single.flatMap(([key], i) => (told.has(key) ? [] : [names[i]!])).sort(naturally),
+    ...[...whole].map(([name, count]) => `all ${count.toLocaleString("en")} devices of ${name}`),
+  ];
   const more = left.length > MOST_LEFT_OUT ? ` and ${(left.length - MOST_LEFT_OUT).toLocaleString("en")} more` : "";
   const named = `The formula leaves out ${left.slice(0, MOST_LEFT_OUT).join(", ")}${more}, where an input has no value or Where is not met.`;
   const unchecked = "There are too many series to name every device that the formula leaves out.";

@@ -116,3 +116,26 @@ test("Firefox draws a formula neither in a stop nor after a sensor has died", { 
   );
   assert.deepEqual(drawn, [true, false, true, false]);
 });
+
+test("Firefox brings back nothing that was typed or read before a sign-out", { timeout: 180_000 }, async () => {
+  const token = "w".repeat(32);
+  const guarded = await startCluster(1, { SHARDLINE_WRITE_TOKEN: token });
+  try {
+    await write(guarded, [`farm,turbine=Only7 power=1 ${second(1)}`], { Authorization: `Bearer ${token}` });
+    const page = await browser.newPage();
+    await page.goto(`${guarded.url}/#${HOUR_2010}`);
+    await page.waitForSelector("#sign-in[open]");
+    await page.type("#token", `${token}\n`);
+    await page.waitForSelector("#sign-out:not([hidden])");
+    await page.type("#search", "Only7\n");
+    await page.waitForSelector(".legend tr");
+    const loaded = new Promise((resolve) => page.once("load", resolve));
+    await page.$eval("#sign-out", (button) => void setTimeout(() => (button as HTMLElement).click()));
+    await loaded;
+    await page.waitForFunction(() => document.querySelector("#results")?.textContent === "Sign in to see this.");
+    const typed = await page.$eval("#search", (box) => (box as HTMLInputElement).value);
+    assert.doesNotMatch(`${await page.content()} ${typed} ${await page.evaluate(() => location.hash)}`, /Only7/);
+  } finally {
+    await guarded.stop();
+  }
+});

@@ -113,6 +113,12 @@ pageTest("a formula names the devices that lack a field or have never met its co
   await shows(page, ".absent", "leaves out W2, where");
   await open(page, 0, 10, { ...keys, where: "power > 0" });
   await shows(page, ".absent", "leaves out W2, W3, where");
+  await write(
+    cluster,
+    repeat(60, (i) => `means,wtg=S${i} bearing_mean=1 ${second(0)}`),
+  );
+  await open(page, 0, 10, { ...keys, panel: '{wtg=~"[SW].*"}' });
+  await shows(page, ".absent", "leaves out W2, all 60 devices of means, where");
   await open(page, 0, 10, { ...keys, formula: "bearing > 70 OR air < 20 OR bearing > 0" });
   assert.match(await cost(page), /^3 series/);
   assert.equal(await page.locator(".absent").innerText(), "");
