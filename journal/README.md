@@ -126,6 +126,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [backup-catalogues](backup-catalogues.md) | Numbered catalogues that are only created, by one owner |
 | [restore-epochs](restore-epochs.md) | Epochs fence a restore's late writes, and why the simulation missed them |
 | [assumptions](assumptions.md) | What S3, its library and the kernel really promise |
+| [lost-spans-travel](lost-spans-travel.md) | Restores, standbys and renames tell what is lost before any point arrives |
 | [backup-scrub](backup-scrub.md) | How backups find rotten and archived files among those that they share |
 
 ## Cluster

@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -72,6 +73,7 @@ type describer struct {
 	reply  describeReply
 
 	contents    contents
+	copies      storedCopies
 	loose       [8]looseFile
 	loosePoints int
 	holdsExpiry bool
@@ -135,6 +137,8 @@ func (d *describer) readSeries(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer d.copies.close()
+	readSpared := func(sel home.Selection) ([]retention.Spared, error) { return d.readSpared(ctx, sel) }
 	for some := range slices.Chunk(all.Views, seriesPerRead) {
 		began := d.Runtime.Now()
 		sel := home.Selection{First: math.MinInt64, Last: math.MaxInt64, Layout: all.Layout}
@@ -145,10 +149,11 @@ func (d *describer) readSeries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := d.addSpared(ctx, &d.image, d.req.Group, d.req.Index, sel.IDs, d.contents.dueBy); err != nil {
+		if err := addSpared(&d.image, sel.IDs, d.contents.dueBy, readSpared); err != nil {
 			return err
 		}
 		for i := range reading.Views {
+			d.copies.keep(&reading.Views[i])
 			d.add(&reading.Views[i])
 			if err := d.addLoose(ctx, &reading.Views[i]); err != nil {
 				return err

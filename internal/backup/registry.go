@@ -37,6 +37,10 @@ func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*r
 		items = slices.DeleteFunc(items, func(it registry.Item) bool { return len(it.Value) == 0 })
 		if registry.Space(space) == registry.Grants && !a.req.Tokens {
 			items = a.onlyRevocations(items)
+		} else if registry.Space(space) == registry.Grants {
+			if items, err = a.withoutRevoked(ctx, items); err != nil {
+				return nil, err
+			}
 		}
 		for some := range slices.Chunk(items, itemsPerPut) {
 			put := registry.NewPut(registry.Space(space))
@@ -57,6 +61,43 @@ func (a *action) onlyRevocations(items []registry.Item) []registry.Item {
 		a.note("The backup's %d named tokens and groups were left out, as some may have been revoked since. --tokens brings them back.", left)
 	}
 	return items
+}
+
+// withoutRevoked leaves out those of a backup's grants whose revocation any cluster's newest backup records, and adds the records.
+func (a *action) withoutRevoked(ctx context.Context, items []registry.Item) ([]registry.Item, error) {
+	c, err := archive.Open(ctx, a.store)
+	if err != nil {
+		return nil, err
+	}
+	var later []registry.Item
+	isRead := map[string]bool{} // by cluster
+	for _, e := range slices.Backward(c.Backups) {
+		if isRead[e.Name()] {
+			continue
+		}
+		var image *archive.Image
+		b, err := c.Backup(ctx, e.ID)
+		if err == nil {
+			image, err = archive.ReadImage(ctx, a.store, b.Image(registry.Group), b.Shape(registry.Group))
+		}
+		if archive.IsDamage(err) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if isRead[e.Name()] = true; len(image.Registry) > int(registry.Grants) {
+			later = append(later, image.Registry[registry.Grants]...)
+		}
+	}
+	kept := registry.FollowedGrants(later, items, true)
+	if left := countGrants(items) - countGrants(kept); left > 0 {
+		a.note("%d of the backup's named tokens and groups were left out, as a later backup shows that they have been revoked.", left)
+	}
+	return kept, nil
+}
+
+func countGrants(items []registry.Item) int {
+	return len(slices.DeleteFunc(slices.Clone(items), registry.Item.IsRevocation))
 }
 
 // checkRoom tries those changes on a copy of the cluster's tables.

@@ -15,15 +15,15 @@ import (
 )
 
 // addSpared gives an image the spared values of some series, and those that they will have by a clock, unless that is zero.
-func (s *Service) addSpared(ctx context.Context, image *archive.Image, group cluster.GroupID, index uint64, ids []uint32, clock int64) error {
+func addSpared(image *archive.Image, ids []uint32, clock int64, read func(home.Selection) ([]retention.Spared, error)) error {
 	sel := home.Selection{IDs: ids, First: math.MinInt64, Last: math.MaxInt64}
-	spared, err := s.Home.Spared(ctx, group, index, sel)
+	spared, err := read(sel)
 	image.Spared = append(image.Spared, spared...)
 	if err != nil || clock == 0 {
 		return err
 	}
 	sel.Clock = clock
-	due, err := s.Home.Spared(ctx, group, index, sel)
+	due, err := read(sel)
 	image.Due = append(image.Due, slices.DeleteFunc(due, func(one retention.Spared) bool { return slices.Contains(spared, one) })...)
 	return err
 }

@@ -146,7 +146,10 @@ func (s *Service) serveOutline(ctx context.Context, req *outlineRequest) (*outli
 		}
 		d.add(&view)
 	}
-	if err := s.addSpared(ctx, &d.image, req.Group, req.Index, sel.IDs, 0); err != nil {
+	readSpared := func(sel home.Selection) ([]retention.Spared, error) {
+		return s.Home.Spared(ctx, req.Group, req.Index, sel)
+	}
+	if err := addSpared(&d.image, sel.IDs, 0, readSpared); err != nil {
 		return nil, err
 	}
 	if req.From == 0 && s.Control.Topology().Has(cluster.Version8) {

@@ -52,6 +52,9 @@ func (a *action) checkVersion(ctx context.Context, b *archive.Backup, req *stepR
 		if slices.ContainsFunc(p.image.Series, func(s archive.Series) bool { return series.IsStale(s.Name.Name) && p.wants(s.Name) }) {
 			return needs(t, cluster.Version7, "stale markers")
 		}
+		if len(req.Selectors) == 0 && p.image.HasRules() {
+			return needs(t, cluster.Version7, "rules")
+		}
 		if p.image.HasWideSlices() {
 			return needs(t, cluster.Version7, "slices of several windows")
 		}

@@ -38,3 +38,15 @@ func TestATokenRevokedAtTheSecondSiteEndsAtTheFirst(t *testing.T) {
 		t.Errorf("the first site has kept the group:\n%s", listed)
 	}
 }
+
+func TestARestoreLeavesOutATokenThatALaterBackupShowsAsRevoked(t *testing.T) {
+	t.Parallel()
+	s, restored, to := newGuardedSite(t, 1), newGuardedSite(t, 1), "file://"+t.TempDir()
+	revoked, kept := s.asRoot("token", "create", "revoked", "--read", "{}"), s.asRoot("token", "create", "kept", "--read", "{}")
+	first := backupID.FindString(s.asRoot("backup", "--to", to))
+	s.asRoot("token", "revoke", "revoked")
+	s.asRoot("backup", "--to", to)
+	restored.wantText(restored.asRoot("restore", "--from", to, "--backup", first, "--tokens"), "1 of the backup's named tokens")
+	restored.wantAnswer(0, revoked, "GET /api/v1/boards", "401")
+	restored.wantAnswer(0, kept, "GET /api/v1/boards", "200")
+}

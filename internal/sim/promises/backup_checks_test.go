@@ -121,6 +121,29 @@ func (h *storeHistory) addEveryKind(r *rig) {
 	h.backUp(r, false)
 }
 
+func TestABackupWithRulesThatComesTooEarlyChangesNothing(t *testing.T) {
+	t.Parallel()
+	for _, release := range []cluster.Version{cluster.Version7, cluster.Version8} {
+		sim.Seeds(t, 1, func(seed uint64) sim.Result {
+			var past storeHistory
+			made := simulateShape(seed, func(*sim.World) shape { return shape{nodes: 1, groups: 1, windows: 1, release: release} }, func(r *rig) {
+				r.applyRules(hourlyRule)
+				past.backUp(r, false)
+			})
+			if made.Err != nil {
+				return made
+			}
+			return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 1, release: release - 1} }, func(r *rig) {
+				r.upgradeAllUnderHold()
+				r.putStore(past[0].files)
+				if said := r.expect(false, backups.Request{Action: backups.Restore}); !strings.Contains(said, "the backup has rules") || r.topology().Restore.Backup != "" {
+					r.World.Failf("the restore says %q, and has left %+v", said, r.topology().Restore)
+				}
+			})
+		})
+	}
+}
+
 func TestAClusterInAnUpgradeRestoresAndFollowsEveryKind(t *testing.T) {
 	t.Parallel()
 	besideAStore(t, 2, cluster.OldestVersion, (*storeHistory).addEveryKind, func(s *secondSite) {

@@ -138,7 +138,7 @@ func TestAnOffloadedSliceKeepsItsFormat(t *testing.T) {
 			r.awaitOffload(r.Any())
 			before := r.groupSlices()
 			r.hold(false)
-			r.requireVersion(cluster.Version7)
+			r.requireVersion(cluster.NewestVersion)
 			r.awaitRest()
 			if !slices.EqualFunc(r.groupSlices(), before, func(a, b state.FileInfo) bool { return a.Ref.ID == b.Ref.ID && a.Ref.Offloaded() }) {
 				r.World.Failf("the slices were %+v, and are %+v", before, r.groupSlices())
@@ -228,7 +228,7 @@ func TestABackupOfNewSlicesWaitsForTheirVersion(t *testing.T) {
 				r.World.Failf("got %v, want a refusal", err)
 			}
 			r.hold(false)
-			r.requireVersion(cluster.Version7)
+			r.requireVersion(cluster.NewestVersion)
 			_, err = r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress)
 			r.Must(err)
 			r.stored = stored

@@ -21,6 +21,10 @@ type lastSearch struct {
 	left  []stretch // the one that ends last comes first
 	found retention.Value
 	err   error
+
+	runs   []Run
+	copies CopyReader      // or nil
+	copied retention.Value // the latest that it has given, which is spelled out
 }
 
 // stretch is a part of a run that has no hole.
@@ -30,7 +34,7 @@ type stretch struct {
 }
 
 func newLastSearch(of, points *View, last int64) *lastSearch {
-	search := &lastSearch{of: of}
+	search := &lastSearch{of: of, runs: points.Runs}
 	if n := len(points.T); n > 0 {
 		search.found = retention.Value{Has: true, T: points.T[n-1], V: points.V[n-1]}
 	}
@@ -64,7 +68,9 @@ func (s *Service) searchLasts(ctx context.Context, searches []*lastSearch) {
 		_ = sched.Each(s.Runtime, len(ids), filesAtOnce, func(i int) error {
 			var err error
 			for some := range slices.Chunk(byFile[ids[i]], probesPerCall) {
-				if err == nil {
+				if first := some[0]; err == nil && first.copies != nil && first.left[0].file.Offloaded() {
+					err = readCopies(ctx, some)
+				} else if err == nil {
 					err = s.readStretchEnds(ctx, some)
 				}
 				for _, search := range some {

@@ -17,9 +17,17 @@ import (
 
 // Spared returns the spared values of some series, at a committed index. They are those whose times lie in the selection's span.
 func (s *Service) Spared(ctx context.Context, group cluster.GroupID, index uint64, sel Selection) ([]retention.Spared, error) {
+	return s.SparedFrom(ctx, group, index, sel, nil)
+}
+
+// SparedFrom is Spared, but reads offloaded slices from copies unless that is nil.
+func (s *Service) SparedFrom(ctx context.Context, group cluster.GroupID, index uint64, sel Selection, copies CopyReader) ([]retention.Spared, error) {
 	sel.Spared, sel.NamesOnly = true, true
 	reading, err := s.Read(ctx, group, index, &sel)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.findSparedIn(ctx, group, index, reading.Views, nil, copies); err != nil {
 		return nil, err
 	}
 	return s.sparedOf(ctx, group, index, &sel, reading.Views)
@@ -105,7 +113,11 @@ type narrower func(expired *View, last int64) bool
 
 // findSpared looks through the expired points of some views, which are sorted by ID, for later values than the logged ones.
 // Those that it passes over or cannot read stay unread. wanted may be nil.
-func (s *Service) findSpared(ctx context.Context, group cluster.GroupID, index uint64, views []View, wanted narrower) (failure error) {
+func (s *Service) findSpared(ctx context.Context, group cluster.GroupID, index uint64, views []View, wanted narrower) error {
+	return s.findSparedIn(ctx, group, index, views, wanted, nil)
+}
+
+func (s *Service) findSparedIn(ctx context.Context, group cluster.GroupID, index uint64, views []View, wanted narrower, copies CopyReader) (failure error) {
 	byLast := map[int64][]*View{}
 	for i := range views {
 		if v := &views[i]; isUnread(*v) {
@@ -114,14 +126,14 @@ func (s *Service) findSpared(ctx context.Context, group cluster.GroupID, index u
 	}
 	for _, last := range slices.Sorted(maps.Keys(byLast)) {
 		for some := range slices.Chunk(byLast[last], seriesPerSpare) {
-			failure = cmp.Or(failure, s.readExpired(ctx, group, index, some, wanted))
+			failure = cmp.Or(failure, s.readExpired(ctx, group, index, some, wanted, copies))
 		}
 	}
 	return failure
 }
 
 // readExpired is findSpared for views whose expired points end at one time.
-func (s *Service) readExpired(ctx context.Context, group cluster.GroupID, index uint64, views []*View, wanted narrower) (failure error) {
+func (s *Service) readExpired(ctx context.Context, group cluster.GroupID, index uint64, views []*View, wanted narrower, copies CopyReader) (failure error) {
 	sel := &Selection{First: math.MinInt64, Last: views[0].Expired.Last, Expired: true, OnlyLast: wanted == nil}
 	for _, v := range views {
 		sel.IDs = append(sel.IDs, v.ID)
@@ -134,12 +146,13 @@ func (s *Service) readExpired(ctx context.Context, group cluster.GroupID, index 
 	for i := range reading.Views {
 		if expired := &reading.Views[i]; wanted == nil || wanted(expired, sel.Last) {
 			searches = append(searches, newLastSearch(views[i], expired, sel.Last))
+			searches[len(searches)-1].copies = copies
 		}
 	}
 	s.searchLasts(ctx, searches)
 	for _, search := range searches {
 		value, err := search.found, search.err
-		if err == nil && value.Has && series.IsText(search.of.Series.Name) {
+		if err == nil && value.Has && value != search.copied && series.IsText(search.of.Series.Name) {
 			value.Text, err = s.spellExpired(ctx, group, index, search.of.ID, value)
 			value.V = spell.Code(value.Text)
 		}

@@ -119,13 +119,17 @@ func (b *bucket) Put(ctx context.Context, key string, size int64, body Body) err
 	err := b.explain(key, b.put(ctx, key, size, body, minio.PutObjectOptions{}))
 	denied := errors.Is(err, ErrDenied)
 	_, cutOff := errors.AsType[*net.OpError](err) // a server may deny a long body by closing the connection
-	if !denied && !cutOff || b.Create(ctx, key, size, body) != nil {
+	if !denied && !cutOff {
 		return err
 	}
-	if denied {
+	second := b.Create(ctx, key, size, body)
+	if errors.Is(second, fs.ErrExist) || errors.Is(second, ErrDenied) { // no other failure bears the denial out
+		return err
+	}
+	if denied && second == nil {
 		b.createsOnly.Store(true)
 	}
-	return nil
+	return second
 }
 
 const createRetries = 3
@@ -144,6 +148,8 @@ func (b *bucket) Create(ctx context.Context, key string, size int64, body Body) 
 	case http.StatusConflict, http.StatusForbidden: // a bucket that replaces nothing may say so before it looks at the condition
 		if _, absent := ReadSmall(ctx, b, key, 0); absent == nil {
 			err = fs.ErrExist
+		} else if !errors.Is(absent, fs.ErrNotExist) && !cluster.Is(absent, cluster.BadRequest) { // so it is not known which
+			return absent
 		}
 	}
 	return b.explain(key, err)

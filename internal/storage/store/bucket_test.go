@@ -130,6 +130,25 @@ func TestAPutStoresNewKeysWhereEveryPutNeedsACondition(t *testing.T) {
 	}
 }
 
+// The server denies every request but one kind, which it fails for the time being.
+func TestAPassingFailureAfterADenialIsNoDenial(t *testing.T) {
+	for name, fails := range map[string]func(*http.Request) bool{
+		"the put with a condition": func(r *http.Request) bool { return r.Header.Get("If-None-Match") != "" },
+		"the look at the key":      func(r *http.Request) bool { return r.Method == http.MethodGet },
+	} {
+		b := mockBucket(t, "", func(w http.ResponseWriter, r *http.Request) {
+			if fails(r) {
+				answering(503, s3Error("SlowDown"))(w, r)
+			} else {
+				answering(403, s3Error("AccessDenied"))(w, r)
+			}
+		})
+		if err := b.Put(t.Context(), "a", 1, InMemory([]byte{1})); err == nil || cluster.Is(err, cluster.BadRequest) {
+			t.Errorf("when %s fails, a put gets %v", name, err)
+		}
+	}
+}
+
 func TestAListingTellsArchivedObjects(t *testing.T) {
 	listing := "<ListBucketResult><IsTruncated>false</IsTruncated>"
 	for _, class := range []string{"DEEP_ARCHIVE", "GLACIER", "GLACIER_IR", "INTELLIGENT_TIERING", "STANDARD", "UNKNOWN"} {
