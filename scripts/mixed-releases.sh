@@ -15,6 +15,7 @@ rolling=(
   TestACopyCapturesNoUpgradedMember
   TestBackupsGoOnThroughARollingUpgrade
   TestTheReleaseBeforeTakesTheBackupsOfAHeldUpgrade
+  TestAnOlderCommandsRenameIsRefusedAndLosesNothing
   TestSQLAnswersThroughoutAnUpgrade
   TestRulesBeginAfterARollingUpgrade
 )

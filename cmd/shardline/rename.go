@@ -192,7 +192,7 @@ func (r *renameRun) record(ctx context.Context, ended bool) error {
 	if !r.change.Markers {
 		return nil
 	}
-	return r.node.ChangeRename(ctx, admin.RenameChange{Command: r.command, Merge: r.change.Merge, Ended: ended})
+	return r.node.ChangeRename(ctx, admin.RenameChange{Command: r.command, Merge: r.change.Merge, Ended: ended, SendsLost: r.change.Losses})
 }
 
 func (r *renameRun) abandon(ctx context.Context) error {

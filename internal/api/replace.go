@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
@@ -34,6 +35,7 @@ func parseReplacement(params url.Values) (asked *chart.Replacement, err error) {
 	if asked.Baton, err = positiveParam(params, "baton"); err != nil {
 		return nil, err
 	}
+	asked.Renames = asked.Baton != 0 && strings.HasPrefix(params.Get("reason"), chart.RenameReason)
 	if params.Has("start") != params.Has("end") {
 		return nil, badField("start", "give both start and end, or neither")
 	} else if !params.Has("start") {

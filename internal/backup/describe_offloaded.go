@@ -23,7 +23,7 @@ import (
 // earlier one has stored. That takes the whole file, so it is only the second choice.
 
 // offloadPatience is how long a read of spared values may take before that.
-const offloadPatience = 10 * time.Second
+const offloadPatience = 3 * time.Second
 
 // storedCopies are the slices that a describer has taken from the store of backups.
 type storedCopies struct {

@@ -23,12 +23,14 @@ func (d *describer) listLost(ctx context.Context) error {
 		return err
 	}
 	d.holdsExpiry = w.State.HoldsExpiry(d.req.Index, d.req.Taken)
-	d.image.Lost, err = d.readLost(ctx, d.req.Group, d.req.Index, d.req.Generation) // which fails unless the index was readable till now
+	sel := allLost(d.req.Generation)
+	sel.Local = d.copies.needed
+	d.image.Lost, err = d.Home.Lost(ctx, d.req.Group, d.req.Index, sel) // which fails unless the index was readable till now
 	return err
 }
 
-func (s *Service) readLost(ctx context.Context, group cluster.GroupID, index, generation uint64) ([]retention.Lost, error) {
-	return s.Home.Lost(ctx, group, index, state.LostSelection{First: math.MinInt64, Last: math.MaxInt64, Generation: generation, Lenient: true})
+func allLost(generation uint64) state.LostSelection {
+	return state.LostSelection{First: math.MinInt64, Last: math.MaxInt64, Generation: generation, Lenient: true}
 }
 
 func (s *Service) bestowLost(ctx context.Context, entry state.Bestow) error {

@@ -153,7 +153,7 @@ func (s *Service) serveOutline(ctx context.Context, req *outlineRequest) (*outli
 		return nil, err
 	}
 	if req.From == 0 && s.Control.Topology().Has(cluster.Version8) {
-		if d.image.Lost, err = s.readLost(ctx, req.Group, req.Index, req.Generation); err != nil {
+		if d.image.Lost, err = s.Home.Lost(ctx, req.Group, req.Index, allLost(req.Generation)); err != nil {
 			return nil, err
 		}
 		d.image.Lost = slices.DeleteFunc(d.image.Lost, func(l retention.Lost) bool { return l.Unnamed() || !req.Share.has(l.Series) })

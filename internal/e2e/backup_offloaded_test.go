@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
@@ -31,8 +32,8 @@ func TestBackupsGoOnWithoutTheOffloadStore(t *testing.T) {
 
 	for i, hour := range []int{4, 9, 9} {
 		cutoff := began.Add(time.Duration(hour)*time.Hour + 30*time.Minute)
-		if i < 2 {
-			s.shardline("admin", "retention", "--keep", time.Since(cutoff).Truncate(time.Second).String(), "--yes")
+		if i < 2 { // the command would wait in vain for a count
+			must(s.Admin(0).Retention(t.Context(), &admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: time.Since(cutoff)}}))
 		}
 		s.shardline("backup", "--to", to)
 		s.shardline("backup", "prune", "--to", to, "--keep", "1", "--yes")

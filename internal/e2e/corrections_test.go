@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/tools/rename"
 )
 
@@ -169,7 +170,13 @@ func (m meddler) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
+// recordRename does what the command does before its job.
+func (s *site) recordRename() {
+	s.check(s.Admin(0).ChangeRename(s.t.Context(), admin.RenameChange{Command: "a job", SendsLost: true}))
+}
+
 func (s *site) moveT1(ctx context.Context, from, to string, before meddler) error {
+	s.recordRename()
 	change := rename.Change{Selectors: []string{fmt.Sprintf(`{turbine="T1",site=%q}`, from)}, Labels: map[string]string{"site": to}}
 	plan, err := change.Plan(ctx, s.client)
 	if err != nil {
@@ -221,6 +228,7 @@ func TestARenameShortensAStepThatKeepsFailing(t *testing.T) {
 			write(correctedFrom + late)
 		}
 	})
+	s.recordRename()
 	change := rename.Change{Selectors: []string{`{site="north"}`}, Labels: map[string]string{"site": "south"}}
 	job := rename.Job{Change: &change, Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: disturb}))}
 	s.check(job.Run(t.Context(), must(change.Plan(t.Context(), s.client)).Moves))
@@ -336,6 +344,7 @@ func TestDeletesBesideARenameFindEachPointOnce(t *testing.T) {
 			must(s.client.Write(t.Context(), []byte(stored.put(key, first+1, "7.5")), client.WriteOptions{}))
 		}
 	})
+	s.recordRename()
 	change := rename.Change{Selectors: []string{"power"}, Labels: map[string]string{"site": "south"}}
 	job := rename.Job{Change: &change, Cluster: must(client.New(client.Config{URLs: s.URLs(), Transport: renewing{meddle}})), StepPoints: 70}
 	err := job.Run(t.Context(), must(change.Plan(t.Context(), s.client)).Moves)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -240,4 +241,19 @@ func TestPreviewsCountTheSparedValuesThatWouldGo(t *testing.T) {
 	s.wantText(s.refused("admin", "delete", "limit", "--start", "now-150h", "--end", "now-60h"), "0 points of 0 series and 1 held value")
 	s.wantText(s.refused("import", file, "--replace", "--across-gaps"), "0 points of 0 series and 1 held value")
 	s.wantText(s.refused("admin", "delete", "limit", "--end", "now-150h"), "1 point of 1 series, ")
+}
+
+func TestAnOlderCommandsRenameIsRefusedAndLosesNothing(t *testing.T) {
+	older := os.Getenv("SHARDLINE_OLDER")
+	if older == "" {
+		t.Skip("SHARDLINE_OLDER does not name a program of an older release")
+	}
+	s := newSite(t, 1)
+	ago := s.spareALimit()
+	args := []string{"admin", "rename", "limit", "--label", "site=new", "--yes"}
+	_, err := s.run(older, args...)
+	s.wantText(fmt.Sprint(err), "older than the cluster")
+	s.shardline(args...)
+	states := s.answerTo("/api/v1/states", fmt.Sprintf(`{"series": ["limit{site=\"new\"}"], "start": %d, "end": %d}`, ago(400), ago(0)))
+	s.wantText(states, `"v":[3000,2000,2500]`)
 }

@@ -106,6 +106,9 @@ func (q *query) openSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if q.scope.Snapshot != "" && q.topo.Standby != nil && s.cut.Clock() < q.topo.OverrideClock {
+		return cluster.ErrStandbyOverridden
+	}
 	metadata, known := q.topo.MetadataAt(s.revision)
 	if !known {
 		return cluster.Errorf(cluster.SnapshotExpired, "snapshot: the cluster no longer knows the holds and the labels of devices that it had then")

@@ -13,6 +13,10 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
+// errOlderRenamer refuses a command that would leave spared values or lost spans behind.
+var errOlderRenamer = cluster.Errorf(cluster.BadRequest, "this command is older than the cluster, or began before its upgrade, and could lose "+
+	"held values or statistics. Or the rename has been given up. Run it again with the nodes' own release")
+
 // Renames returns the committed record of unfinished renames.
 func (n *Node) Renames(ctx context.Context) (admin.Renames, error) {
 	_, err := n.Control.ReadCut(ctx)
@@ -21,6 +25,14 @@ func (n *Node) Renames(ctx context.Context) (admin.Renames, error) {
 		list.Commands = append(list.Commands, r.Command)
 	}
 	return list, err
+}
+
+// AdmitRename is ChangeRename for a command, which may be of release 0.7.0.
+func (n *Node) AdmitRename(ctx context.Context, req admin.RenameChange) (struct{}, error) {
+	if !req.Ended && !req.SendsLost && n.Control.Topology().Has(cluster.Version8) {
+		return struct{}{}, errOlderRenamer
+	}
+	return n.ChangeRename(ctx, req)
 }
 
 // ChangeRename adds a rename to that record, or takes it off.

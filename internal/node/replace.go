@@ -12,6 +12,9 @@ import (
 // Replace is write.Client.Replace. It holds about so many bytes of points at a time.
 func (n *Node) Replace(ctx context.Context, r *chart.Replacement, stepBytes int64) (done chart.Replaced, err error) {
 	replace := func(_ cluster.Cut, after uint64) (err error) {
+		if t := n.Control.Topology(); r.Renames && t.Has(cluster.Version7) && len(t.Renames) == 0 { // release 0.6.1 records none
+			return errOlderRenamer
+		}
 		done, err = n.Writer.Replace(ctx, r, write.ReplaceOptions{
 			StepBytes: stepBytes, ReadToken: n.Query.ReadToken, CheckBaton: n.Leaders.CheckBaton,
 			Spool: write.Spool{FS: n.cfg.FS, Dir: n.cfg.Dir, Space: n.Space.Disk()},

@@ -16,6 +16,8 @@ type RenameChange struct {
 	Command string `json:"command"` // which names it, and has neither --merge nor --yes
 	Merge   bool   `json:"merge,omitempty"`
 	Ended   bool   `json:"ended,omitempty"`
+	// SendsLost says that the command carries lost spans along. It is required from cluster version 8 on, and unknown before.
+	SendsLost bool `json:"sends_lost,omitempty"`
 }
 
 // Renames are those that have begun and not ended.

@@ -9,6 +9,9 @@ import (
 // ErrChanged ends a Replacement that has left some devices alone, because of its UnchangedSince.
 var ErrChanged = errors.New("some series may have changed since the snapshot, and were left alone: read them again")
 
+// RenameReason begins the reason that every release's `admin rename` gives for its erasures.
+const RenameReason = "renamed, the first to "
+
 // Replacement puts new points in place of stored ones, all at once for each device.
 type Replacement struct {
 	// Next returns more points, which last until the next call, or io.EOF. Those of a series must ascend, from row to row too.
@@ -21,6 +24,7 @@ type Replacement struct {
 	UnchangedSince string
 	Baton          uint64 // its number, if the replacement is part of the step that has it
 	SamePoints     bool   // they are those of that snapshot, so spared values and lost spans stay as they are
+	Renames        bool   // it erases the originals in a step of `admin rename`
 	DryRun         bool
 	// ID, if not empty, is the same in each try. A group that remembers one which took effect does nothing.
 	ID string

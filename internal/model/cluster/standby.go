@@ -117,6 +117,9 @@ func (t *Topology) DoubtStandby(cut Cut) {
 	}
 }
 
+// ErrStandbyOverridden refuses a standby's snapshot from before an override, as the heirs may lack a part of its backup.
+var ErrStandbyOverridden = Errorf(SnapshotExpired, "snapshot: an override has since restarted some of this standby's groups")
+
 // LeaveBehind adds to what a promotion says that it lacks, in an unpublished topology.
 func (t *Topology) LeaveBehind(what string) {
 	if t.LeftBehind != "" {

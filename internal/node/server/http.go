@@ -84,7 +84,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 	mux.Handle("POST "+admin.RetentionPreviewPath, answer(n.PreviewRetention))
 	mux.Handle("POST "+admin.RetentionLookupPath, answer(n.LookUpRetention))
 	mux.Handle("GET "+admin.RenamesPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Renames(ctx) }))
-	mux.Handle("POST "+admin.RenamesPath, change(s, "rename", n.ChangeRename))
+	mux.Handle("POST "+admin.RenamesPath, change(s, "rename", n.AdmitRename))
 	mux.Handle("POST "+admin.FieldsPath, change(s, "fields", n.ChangeFields))
 	mux.Handle("GET "+admin.DeviceLabelsPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.DeviceLabels(ctx) }))
 	mux.Handle("POST "+admin.DeviceLabelsPath, change(s, "device-labels", n.ChangeDeviceLabels))

@@ -2,7 +2,6 @@ package promises
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -39,14 +38,12 @@ func TestAStandbyRegainsWhatAnOverrideLost(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{3, 9} {
 		following(t, nodes, (*storeHistory).addTwice, func(s *secondSite) {
-			read := s.readAcrossAnOverride
 			s.leaveAnHeirThatMissed(func() {
 				s.playBack()
 				s.awaitNewest()
 				s.Await(recoveryLimit, s.read)
-				s.every(300*time.Millisecond, func() { _ = read() })
+				s.every(300*time.Millisecond, func() { _ = s.read() })
 			})
-			read = s.read
 			s.every(300*time.Millisecond, func() { _ = s.read() }) // the first client may still be waiting
 			s.join()
 			s.Await(recoveryLimit, s.read)
@@ -54,17 +51,6 @@ func TestAStandbyRegainsWhatAnOverrideLost(t *testing.T) {
 			s.finish()
 		})
 	}
-}
-
-// readAcrossAnOverride may lack the last round's points, as an override gives them up in earlier snapshots too. Nothing else may differ.
-func (s *secondSite) readAcrossAnOverride() error {
-	got, err := s.everyPoint(s.Any())
-	want := maps.Clone(s.past[s.stored].points)
-	maps.DeleteFunc(want, func(key, _ string) bool { return got[key] == "" && s.past[0].points[key] == "" })
-	if err == nil && !maps.Equal(got, want) {
-		s.World.Failf("an answer differs by more than the heir has missed: %s", s.past.nearest(got))
-	}
-	return err
 }
 
 func TestAnHeirThatMissedThePromotionCanBePromoted(t *testing.T) {

@@ -28,7 +28,7 @@ func (s *Service) Lost(ctx context.Context, group cluster.GroupID, index uint64,
 	}
 	losses, err := r.state.Losses(index, &sel)
 	if err == nil {
-		err = s.findLost(ctx, group, index, losses, sel.Lenient)
+		err = s.findLostBy(ctx, group, index, losses, &sel)
 	}
 	return recordsOf(losses), err
 }

@@ -33,6 +33,10 @@ type expiredPart struct {
 
 // findLost adds to some records the points in their unread spans. If lenient, it takes the bounds of those that it cannot read.
 func (s *Service) findLost(ctx context.Context, group cluster.GroupID, index uint64, losses []state.Loss, lenient bool) error {
+	return s.findLostBy(ctx, group, index, losses, &state.LostSelection{Lenient: lenient})
+}
+
+func (s *Service) findLostBy(ctx context.Context, group cluster.GroupID, index uint64, losses []state.Loss, how *state.LostSelection) error {
 	byLast := map[int64][]*state.Loss{}
 	for i := range losses {
 		if last, unread := losses[i].Unread.End(); unread {
@@ -41,7 +45,7 @@ func (s *Service) findLost(ctx context.Context, group cluster.GroupID, index uin
 	}
 	for _, last := range slices.Sorted(maps.Keys(byLast)) {
 		for some := range slices.Chunk(byLast[last], seriesPerSpare) {
-			if err := s.readLost(ctx, group, index, some, lenient); err != nil {
+			if err := s.readLost(ctx, group, index, some, how); err != nil {
 				return err
 			}
 		}
@@ -50,7 +54,7 @@ func (s *Service) findLost(ctx context.Context, group cluster.GroupID, index uin
 }
 
 // readLost is findLost for records whose unread spans end at one time.
-func (s *Service) readLost(ctx context.Context, group cluster.GroupID, index uint64, losses []*state.Loss, lenient bool) error {
+func (s *Service) readLost(ctx context.Context, group cluster.GroupID, index uint64, losses []*state.Loss, how *state.LostSelection) error {
 	sel := &Selection{First: math.MaxInt64, Last: losses[0].Unread[0].Last, Expired: true}
 	for _, l := range losses {
 		sel.IDs, sel.First = append(sel.IDs, l.ID), min(sel.First, l.Unread[0].First)
@@ -64,7 +68,8 @@ func (s *Service) readLost(ctx context.Context, group cluster.GroupID, index uin
 		at, _ := slices.BinarySearchFunc(reading.Views, l.ID, func(v View, id uint32) int { return cmp.Compare(v.ID, id) })
 		parts[i] = expiredParts(&reading.Views[at], l.Unread[0])
 	}
-	if err := s.readParts(ctx, slices.Concat(parts...)); err != nil && (!lenient || ctx.Err() != nil) {
+	wanted := slices.DeleteFunc(slices.Concat(parts...), func(p *expiredPart) bool { return how.Local && !p.known && p.run.File.Offloaded() })
+	if err := s.readParts(ctx, wanted); err != nil && (!how.Lenient || ctx.Err() != nil) {
 		return err
 	}
 	for i, l := range losses {

@@ -48,6 +48,9 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 			return nil, err
 		}
 	}
+	if r.isOverriddenStandby(index) {
+		return nil, cluster.ErrStandbyOverridden
+	}
 	paced := *sel
 	paced.Pause = s.pauses(ctx, offCore)
 	paced.Fetch = func(wanted []state.Shelved) ([]*state.Table, error) {
@@ -217,4 +220,11 @@ func (s *Service) Labels(group cluster.GroupID, index uint64, limit int) (hashes
 		return nil, 0, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d at index %d", group, index)
 	}
 	return r.state.Labels(limit)
+}
+
+// isOverriddenStandby reports whether an index that the replica has applied may be of entries that an override has lost. One that
+// has begun from a later checkpoint goes by the topology, which shows no backup from the override until all is mended.
+func (r *replica) isOverriddenStandby(index uint64) bool {
+	sb := r.svc.Control.Topology().Standby
+	return sb != nil && (r.state.Skipped(index) || sb.Shown.Backup == "" && cluster.Leapt(index, r.state.Stats().Applied))
 }

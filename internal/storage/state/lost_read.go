@@ -20,6 +20,8 @@ type LostSelection struct {
 	Clock       int64               // if not zero, the points that will have expired by that time count too
 	// Lenient takes the bounds of a run for its points if its slice cannot be read.
 	Lenient bool
+	// Local, with Lenient, does not try the slices that are offloaded.
+	Local bool
 }
 
 // Loss is what a state knows of a series' lost spans at one index.

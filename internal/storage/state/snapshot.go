@@ -91,6 +91,9 @@ func (s *State) Restore(index uint64, data []byte) error {
 			return fmt.Errorf("restore group %d: %w", s.group, err)
 		}
 	}
+	if len(data) > 0 && cluster.Leapt(s.Applied, index) { // an heir goes on from its state under a new index
+		s.leapFrom, s.leapTo = s.Applied, index
+	}
 	s.Applied, s.labeled, s.losses.changed = index, index, index
 	return nil
 }

@@ -29,33 +29,34 @@ type State struct {
 
 	mu locks.RWMutex[State]
 	Counters
-	index        index
-	manifest     fileList
-	jobs         []uint64     // the indexes of the open jobs, ascending
-	lasting      []LastingJob // those of them that outlast their term
-	pins         []uint64     // ascending, and below the floor
-	receipts     receipts
-	lastReplace  uint64 // see Unreplaced
-	rules        rules
-	latestCutoff int64     // of any series, once there has been a rule
-	eras         []era     // oldest first
-	entombed     []*record // the series that have tombstones
-	retypings    retypings
-	sparings     sparings
-	losses       losses
-	strings      unsealedStrings
-	bars         barRecord
-	deletions    deletions
-	deleteIDs    deleteIDs
-	registry     tables
-	watches      watches
-	restoring    []Restoring     // by epoch, latest first
-	splits       []cluster.Split // its birth, if it is a child, and then its own children
-	origin       *Origin
-	transfers    transfers
-	labeled      uint64              // no later entry brought a new label; a restored replica may know less than the others
-	restores     int                 // counts the times that all of the above was replaced
-	claims       map[uint64][]uint32 // the series that open jobs have defined; a restored replica knows none
+	index            index
+	manifest         fileList
+	jobs             []uint64     // the indexes of the open jobs, ascending
+	lasting          []LastingJob // those of them that outlast their term
+	pins             []uint64     // ascending, and below the floor
+	receipts         receipts
+	lastReplace      uint64 // see Unreplaced
+	rules            rules
+	latestCutoff     int64     // of any series, once there has been a rule
+	eras             []era     // oldest first
+	entombed         []*record // the series that have tombstones
+	retypings        retypings
+	sparings         sparings
+	losses           losses
+	strings          unsealedStrings
+	bars             barRecord
+	deletions        deletions
+	deleteIDs        deleteIDs
+	registry         tables
+	watches          watches
+	restoring        []Restoring     // by epoch, latest first
+	splits           []cluster.Split // its birth, if it is a child, and then its own children
+	origin           *Origin
+	transfers        transfers
+	labeled          uint64              // no later entry brought a new label; a restored replica may know less than the others
+	restores         int                 // counts the times that all of the above was replaced
+	leapFrom, leapTo uint64              // the indexes around a leap that the last checkpoint has made
+	claims           map[uint64][]uint32 // the series that open jobs have defined; a restored replica knows none
 
 	// workMu lets a holder of mu's read lock use the manifest's lists of work. A waiting writer stops new readers,
 	// so only entries take the write lock.
@@ -171,6 +172,13 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 		s.labeled = index
 	}
 	return result
+}
+
+// Skipped reports whether the log is known to have leapt over an index.
+func (s *State) Skipped(index uint64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.leapFrom < index && index < s.leapTo
 }
 
 // decodeAndPrepare needs no lock, as it changes nothing that readers see. Raft's own entries give nil.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -206,7 +207,7 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 		return 0, tally{}, err
 	}
 	var sources, targets []client.Series
-	erase, moveOf := &client.Replacement{Reason: "renamed, the first to " + step[0].To.String()}, map[series.Series]*Move{}
+	erase, moveOf := &client.Replacement{Reason: chart.RenameReason + step[0].To.String()}, map[series.Series]*Move{}
 	for _, m := range step {
 		sources, targets, moveOf[keyOf(m.From)] = append(sources, m.From), append(targets, m.To), m
 		erase.Points = append(erase.Points, client.Points{Series: m.From})
