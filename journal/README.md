@@ -89,6 +89,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [preloading](preloading.md) | Preload a call's offloaded slices |
 | [reading-a-store](reading-a-store.md) | A store is a disk with a higher price |
 | [spared-values](spared-values.md) | A value outlasts its point's expiry, and is logged before the purge |
+| [lost-spans](lost-spans.md) | Each series records where it has lost points, and that keeps older values from holding |
 | [stale-markers](stale-markers.md) | A field's stale markers are a third, hidden series |
 
 ## Writes

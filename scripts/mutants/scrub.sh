@@ -5,7 +5,7 @@ mutant backup-trusts-tiered backup/archive/listing.go ' && !listed.MayBeArchived
 mutant backup-never-scrubs backup/archive/inventory.go ' || fallsDue(key, v.taken, taken)' '' ./internal/sim/promises -run MendRotWithin
 mutant stray-still-enters backup/archive/plan.go 'p.sweeps = true' 'p.sweeps = false' ./internal/backup/archive -run StrayThatIsDropped
 mutant store-in-the-clear storage/store/endpoint.go '&& !allowed' '&& !allowed && false' ./internal/storage/store -run NeedsTLS
-mutant put-unconditional storage/store/bucket.go 'b.Create(ctx, key, size, body) != nil' 'true' ./internal/storage/store -run NeedsACondition
+mutant put-unconditional storage/store/bucket.go '!denied && !cutOff {' 'true || cutOff {' ./internal/storage/store -run NeedsACondition
 mutant old-copy-deletes storage/offload/sweep.go 'len(w.lost) > 0 && len(unnamed) > 0' 'false' ./internal/sim/promises -run OutsleptItsObjects
 mutant revocation-unrecorded api/accounts/grants.go 'p.Changes = append(p.Changes, registry.Revocation(old.Value))' '' ./internal/api/accounts -run JustTheGrants
 mutant revocation-unfollowed backup/standby_settle.go 'tokens || slices.ContainsFunc(tables[registry.Grants], registry.Item.IsRevocation)' 'tokens' ./internal/e2e -run RevokedAtTheSecondSite
