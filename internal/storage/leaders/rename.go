@@ -164,6 +164,9 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 		return 0, err
 	}
 	copies, clearing := state.Bestow{}, state.Bestow{Mirror: true, Clock: pick.Clock}
+	if pick.First > math.MinInt64 || pick.Last < math.MaxInt64 {
+		clearing.Within = &retention.Span{First: pick.First, Last: pick.Last}
+	}
 	moved := 0 // without stale markers
 	for _, v := range values {
 		to, err := rename(v.Series, renaming)

@@ -161,6 +161,34 @@ func TestNoMarkerEndsLostPointsThatAreStoredAgain(t *testing.T) {
 	x.wantLogged(mode.Stale(), retention.Value{})
 }
 
+func TestAnEndedValueStaysEndedWhenTheCutOffGoesBack(t *testing.T) {
+	for _, ender := range []series.Series{fieldOf("power").Text(), fieldOf("power").Stale()} {
+		x, power := newExpiring(t, true), fieldOf("power")
+		x.keepFrom(100)
+		x.write(power, true, 10)
+		x.apply(&Bestow{
+			Checked: x.s.Applied, Values: []retention.Spared{{Series: ender, Value: retention.Value{Has: true, T: 90}}},
+			Lost: []retention.Lost{retention.Lost{Series: ender}.With(retention.Spans{{First: 12, Last: 90}})},
+		})
+		x.wantLogged(power, valueAtTime(10))
+		if x.keepFrom(50); series.IsStale(ender.Name) {
+			x.wantLogged(power, retention.Value{})
+		} else {
+			x.wantLogged(power.Stale(), retention.Value{Has: true, T: 12, V: standIn})
+		}
+	}
+}
+
+func TestARenameFromSomeTimeOnLeavesEarlierLostPointsToEndValues(t *testing.T) {
+	x, power := newExpiring(t, true), fieldOf("power")
+	x.keepFrom(100)
+	x.apply(&Bestow{Checked: x.s.Applied, Values: []retention.Spared{{Series: power.Text(), Value: retention.Value{Has: true, T: 5, Text: "Bad"}}}})
+	x.write(power, true, 10, 20)
+	x.apply(&Bestow{Checked: x.s.Applied, Mirror: true, Values: []retention.Spared{{Series: power}}, Within: &retention.Span{First: 15, Last: math.MaxInt64}})
+	x.wantLogged(power, retention.Value{})
+	x.wantLogged(power.Stale(), retention.Value{Has: true, T: 10, V: standIn})
+}
+
 // The run lies around the lost point, and does not have it.
 func TestAnOlderArchiveIsStillEndedByALostPoint(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")

@@ -41,6 +41,8 @@ type Bestow struct {
 	Lost []retention.Lost
 	// Recorded is as in Delete, for the points that a Mirror gives up.
 	Recorded uint64
+	// Within, if not nil, has a Mirror of no value give up only the points of that span. Before the KeepLosses it has no effect.
+	Within *retention.Span
 }
 
 func (*Spare) kind() byte  { return kindSpare }

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Bestow) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.By.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "By")
@@ -38,6 +38,15 @@ func (z *Bestow) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Recorded)
+	if z.Within == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Within.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Within")
+			return
+		}
+	}
 	return
 }
 
@@ -140,6 +149,25 @@ func (z *Bestow) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Within = nil
+		} else {
+			if z.Within == nil {
+				z.Within = new(retention.Span)
+			}
+			bts, err = z.Within.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Within")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -163,6 +191,11 @@ func (z *Bestow) Msgsize() (s int) {
 		s += z.Lost[za0002].Msgsize()
 	}
 	s += msgp.Uint64Size
+	if z.Within == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Within.Msgsize()
+	}
 	return
 }
 

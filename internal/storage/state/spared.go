@@ -211,6 +211,10 @@ func (s *State) bestow(e *Bestow) {
 			continue
 		}
 		r := s.define(given.Series)
+		if e.Mirror && e.Within != nil && s.keepsLosses() {
+			s.eraseExpired(r, e)
+			continue
+		}
 		if !e.Mirror && s.waitsBehind(r, given.Value) {
 			s.losses.keepBehind(r.id, given.Value)
 			s.awaitReturn(s.sparings.now(r.id).Value.T)
@@ -230,6 +234,17 @@ func (s *State) bestow(e *Bestow) {
 	}
 	freed.finish()
 	s.bestowLosses(e)
+}
+
+// eraseExpired takes from a series the points of an entry's span that have expired or are due, as a delete would.
+func (s *State) eraseExpired(r *record, e *Bestow) {
+	first, last, due := e.Within.First, e.Within.Last, s.dueBefore(r, e.Clock)
+	s.noteUntold(r)
+	s.recordErased(r, first, last, e.Recorded, due)
+	if before := max(r.keepFrom, due); first < before {
+		s.newEraser(first, min(last, before-1)).erase(r)
+	}
+	s.eraseGone(r, first, last)
 }
 
 // giveUpExpired is for a series that is to spare a value from elsewhere, or none, for all its points that have expired or are
