@@ -20,7 +20,7 @@ import (
 func (r *round) findDoubt(ctx context.Context, results []result) error {
 	type shadow struct {
 		of       *result
-		from     int64
+		most     rule.Span
 		at, upTo int // its probes
 	}
 	var (
@@ -35,10 +35,10 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 			if r.Alert.IsSilence() {
 				enders = sources
 			}
-			for _, from := range r.unsparedEnds(name, res.source.Span) {
-				shadows = append(shadows, shadow{res, from, len(probes), len(probes) + len(enders)})
+			for _, gap := range r.unsparedGaps(name, res.source.Span) {
+				shadows = append(shadows, shadow{res, gap, len(probes), len(probes) + len(enders)})
 				for _, ender := range enders {
-					probes = append(probes, probe{ender, from})
+					probes = append(probes, probe{ender, gap.From})
 				}
 			}
 		}
@@ -57,22 +57,27 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 				last = min(last, p.T)
 			}
 		}
-		s.of.doubt = timesOf(append(s.of.doubt, rule.Including(s.from, rule.Shift(last, r.lasting()))))
+		s.of.doubt = timesOf(append(s.of.doubt, rule.Including(s.most.From, rule.Shift(last, r.lasting())).Meet(s.most)))
 	}
 	return nil
 }
 
-// unsparedEnds returns the times after a series' lost spans from which its value is unknown, as far as that may last into a span.
-func (r *round) unsparedEnds(name series.Series, within rule.Span) (ends []int64) {
+// unsparedGaps returns the times between and after a series' lost spans that meet some span, and begin with no known value.
+func (r *round) unsparedGaps(name series.Series, within rule.Span) (gaps []rule.Span) {
 	lost := r.group.State.LostAtMost(name)
 	spared, isSpared := r.group.State.SparedAt(name)
 	for i, span := range lost {
-		isLast := i == len(lost)-1
-		if span.First < within.To && (isLast || lost[i+1].Last >= within.From) && (!isSpared || spared < span.First || !isLast || r.Alert.IsSilence()) {
-			ends = append(ends, rule.Shift(span.Last, 1))
+		gap := rule.Span{From: rule.Shift(span.Last, 1), To: math.MaxInt64}
+		if i+1 < len(lost) {
+			gap.To = lost[i+1].First
+		} else if isSpared && spared >= span.First && !r.Alert.IsSilence() {
+			break
+		}
+		if !gap.Meet(within).Empty() {
+			gaps = append(gaps, gap)
 		}
 	}
-	return ends
+	return gaps
 }
 
 // withFalseSilences extends final times back to the start of any silence that runs into them, since the lost points may have ended it.

@@ -12,4 +12,4 @@ Covers: partial_window_passes_for_whole, known_a1_held_points_expire_elsewhere, 
 **Fix.** Before each expiry a leader asks what the feeding rules have yet to store, and logs that time. A series that a rule feeds to another begins with no cut-off. What is refused all the same counts as lost.
 [Transfers](transfer_expires_before_statistics.md) and [standbys](standby_expires_before_statistics.md) follow their source's cut-offs.
 
-**Test.** `TestStatisticsWaitForTheNextRuleOfTheirChain` and `TestResultsAreFinalOrFollowTheirPoints`.
+**Test.** `TestStatisticsWaitForTheNextRuleOfTheirChain`, `TestANewChainTakesHistoryThatIsOlderThanItsRetention` and `TestResultsAreFinalOrFollowTheirPoints`.

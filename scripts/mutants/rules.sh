@@ -34,9 +34,9 @@ mutant rules-final rules/final.go 'res.final = finalTimes(' '_ = finalTimes(' "$
 mutant rules-check-results storage/state/watch.go 's.checkResults(w, r.device, nil)' '_ = r' ./internal/sim/promises -run TestResultsFollowADelete
 mutant rules-check-restored storage/state/watch.go 's.checkRestored(w)' 'clear(w.restored)' ./internal/sim/promises -run TestARestoredStatisticGoes
 mutant rules-chain-hold storage/state/watch_hold.go ', w.wait.from(r.device.key))' ')' "${chain[@]}"
-mutant rules-chain-new storage/state/watch_hold.go 'w.wait.isFed() && w.reads(r)' 'false' "${model[@]}"
+mutant rules-chain-new storage/state/watch_hold.go 'w.wait.isFed() && w.reads(r)' 'false' ./internal/sim/promises -run TestANewChainTakesHistory
 mutant rules-left-out rules/leftout.go 'return r.lose(ctx, lost)' 'return nil' ./internal/sim/promises -run TestAChainThatComesAfterExpiry
-mutant rules-recall rules/episodes.go 'open[i].From = last.T' '_ = last' ./internal/sim/promises -run TestAnEpisodeKeepsItsStart
+mutant rules-recall rules/episodes.go 'open[i].From = last.T' '_ = last' ./internal/sim/promises -run TestAnEpisodeKeepsItsEnd
 mutant rules-former-fields rules/final.go 'withText(r.formerFields())' 'withText(nil)' ./internal/sim/promises -run TestEpisodesStayFinalWhen
 mutant rules-other-windows rules/statistics.go 'r.horizon < r.Changed' 'false' ./internal/sim/promises -run TestOtherWindowsTakeThePlace
 mutant rules-version7 storage/state/watch.go '(w.spec.IsCurrent() || s.owns(r.device))' 'true' ./internal/storage/state -run TestAWatchOfVersion7

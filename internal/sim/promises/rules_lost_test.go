@@ -75,11 +75,37 @@ func TestStatisticsWaitForTheNextRuleOfTheirChain(t *testing.T) {
 		r.applyRulesAs(access.Grant{Name: "gone", Admin: true, Expires: sim.Epoch}, first)
 		r.Sleep(5 * time.Second)
 		r.putHours(0, 24)
-		r.enforce([]cluster.RetentionRule{{Selector: `{_measurement=~"plant|short"}`, KeepNanos: int64(time.Minute)}})
+		r.keepChainFromHour(30)
 		r.Sleep(20 * time.Second)
 		r.applyRules(chainRules)
 		r.settlesAt("a_sum_sum", sumsAt(longWindow, 0, 36))
-		r.Await(time.Minute, r.hasPoints(`{__name__=~"a|a_sum"}`, nil))
+		r.Await(3*time.Minute, r.hasPoints("a_sum", sumsAt(shortWindow, 30, 36)))
+	})
+}
+
+func (r *rig) keepChainFromHour(hour int) {
+	r.enforce([]cluster.RetentionRule{{Selector: `{_measurement="short"}`, KeepNanos: r.wall() - modelHour(hour) + anHour}})
+}
+
+func TestANewChainTakesHistoryThatIsOlderThanItsRetention(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.putHours(0, 36)
+		r.keepChainFromHour(30)
+		r.applyRules(chainRules)
+		r.settlesAt("a_sum_sum", sumsAt(longWindow, 0, 36))
+		r.Await(3*time.Minute, r.hasPoints("a_sum", sumsAt(shortWindow, 30, 36)))
+	})
+}
+
+// What is left of it is too short to be one.
+func TestAnEpisodeKeepsItsEndWhenItsStartHasExpired(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.put("a", 0, modelHour(0), time.Hour, 9, 9, 9, 9, 0)
+		for i := range 2 {
+			r.applyRules(strings.Replace(hotRule, "20s", fmt.Sprint(120+i, "m"), 1))
+			r.settlesAt("hot", map[int64]float64{modelHour(0): 1, modelHour(4): 0})
+			r.keepFromHour(4)
+		}
 	})
 }
 
