@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The note on absent lines came from the chart, which knows only devices on which the formula has had a point.
 
-**Fix.** The panel lists the devices of its selectors, and names those that are neither drawn nor in that note.
+**Fix.** The panel lists the devices of its selectors, and names those that are neither drawn nor in that note. A measurement that is left out whole is named once.
 Since `AND` and `OR` go by one side, a misspelt name no longer empties the chart either, so such formulas are checked for one even if they have lines.
 
 **Tests.** `levels.test.ts`.

@@ -9,6 +9,7 @@ State: fixed
 **Cause.** Each point got a dot and a wedge, all in one path, which is slow to fill where its parts overlap.
 
 **Fix.** A pixel gets at most one dot and one wedge, and each dot is filled by itself.
+Three years within a range of 21 then loaded in 2.2 s on busy cores. With 1,050,000 points the cluster refused the chart, so twenty years were not timed.
 
 **Tests.** `levels.test.ts`.
 

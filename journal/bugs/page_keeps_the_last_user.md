@@ -11,6 +11,6 @@ State: fixed
 **Fix.** Signing out clears the page's storage and loads it afresh, at the link that was open before the sign-in. So no part can be missed, and panels that the user opened go too.
 A token that is refused causes no reload, which would lose a save that waits for the new one. The alerts and the suggestions are cleared then.
 
-**Tests.** `alerting.test.ts`.
+**Tests.** `alerting.test.ts` and `firefox.test.ts`.
 
 **Cost.** A view that was not saved is gone after a sign-out, but for the browser's history.

@@ -12,6 +12,7 @@ const headers = { Authorization: `Bearer ${admin}` };
 const tokens: Record<string, string> = { admin };
 let browser: Browser;
 let cluster: Cluster;
+let three: Cluster;
 const pageTest = pageTests(() => ({ browser, cluster }));
 
 const ago = (minutes: number) => BigInt(Date.now() - minutes * 60_000) * 1_000_000n;
@@ -45,7 +46,10 @@ async function openAlerts(page: Page, name: string, url = `${cluster.url}/#from=
 const listed = (page: Page) => page.locator("#open-alerts").innerText();
 
 before(async () => {
-  [cluster, browser] = await Promise.all([startCluster(1, { SHARDLINE_WRITE_TOKEN: admin }), startBrowser()]);
+  const env = { SHARDLINE_WRITE_TOKEN: admin };
+  cluster = await startCluster(1, env);
+  three = await startCluster(3, env);
+  browser = await startBrowser();
   for (const site of ["calm", "many", "one", "gears", "named", "west"]) {
     tokens[site] = (await call("POST", "admin/tokens", { name: site, read: [`{site="${site}"}`] })).token;
   }
@@ -70,7 +74,7 @@ before(async () => {
   await call("PUT", "rules", hot("hot_west", "west"), "owner");
 });
 
-after(() => Promise.all([browser?.close(), cluster?.stop()]));
+after(() => Promise.all([browser?.close(), cluster?.stop(), three?.stop()]));
 
 test("a device is named by its own labels, and never like another", () => {
   const names = (...all: Record<string, string>[]) =>
@@ -82,14 +86,13 @@ test("a device is named by its own labels, and never like another", () => {
 });
 
 pageTest("alerts are unknown in an outage, and their ages stand still", async (page) => {
-  const three = await startCluster(3, { SHARDLINE_WRITE_TOKEN: admin });
+  const second = await browser.newPage();
   const others = three.pids.filter((_, i) => three.urls[i] !== three.url);
   try {
     tokens.quiet = (await call("POST", "admin/tokens", { name: "quiet", read: ['{wtg="B"}'] }, "admin", three)).token;
     const began = ago(0);
     await write(three, [`m,site=a,wtg=A heat=90 ${began}`, "m,site=a,wtg=B heat=20"], headers);
     await call("PUT", "rules", hot("hot", "a"), "admin", three);
-    const second = await browser.newPage();
     await openAlerts(second, "quiet", `${three.url}/#from=now-1h`);
     await openAlerts(page, "admin", `${three.url}/#from=now-1h`);
     await shows(page, "#open-alerts .open", "hot a · A");
@@ -98,14 +101,13 @@ pageTest("alerts are unknown in an outage, and their ages stand still", async (p
     const paused = ago(0);
     await shows(second, "#open-alerts", "unknown");
     assert.doesNotMatch(await listed(second), /No alert/);
-    await second.close();
     await shows(page, "#open-alerts", /Alerts are unknown since \d{4}-/);
     for (let i = 0; i < 2; i++) await page.waitForResponse("**/alerts");
     const age = parseDuration(await page.locator("#open-alerts .count").innerText());
     assert.ok(age <= paused - began + SECOND, `${age} ns`);
   } finally {
     for (const pid of others) process.kill(pid, "SIGCONT");
-    await three.stop();
+    await second.close();
   }
 });
 
