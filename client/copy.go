@@ -85,6 +85,9 @@ func (o CopyOptions) call(q Query, scope Scope, p *pager) (*call, error) {
 	if o.Wide {
 		params["field"] = p.names
 	}
+	if o.Wide && p.textColumns {
+		params.Set("text_columns", "true")
+	}
 	return body.call("/api/v1/table/"+kind+"?"+params.Encode(), "")
 }
 

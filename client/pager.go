@@ -44,6 +44,7 @@ type pager struct {
 
 	// These are known once the request has to be divided. They may have some that the answer lacks.
 	labels, names []string
+	textColumns   bool // a field with no numbers may bring its text
 	start, end    int64
 }
 
@@ -66,6 +67,12 @@ func (p *pager) run(ctx context.Context) error {
 
 	if p.sameColumns && p.takesText && p.whole.Type == "" {
 		if p.whole.Type, err = p.typeOfPages(ctx); err != nil {
+			return err
+		}
+	}
+	if p.sameColumns && p.wholeDevices && !p.takesText && !p.needsNumbers && p.whole.Type == "" {
+		found, err := p.typeOfPages(ctx)
+		if p.textColumns = found == All; err != nil {
 			return err
 		}
 	}

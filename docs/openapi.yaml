@@ -174,6 +174,7 @@ paths:
       - {name: zone, in: query, description: That of the times in CSV., schema: {type: string, default: UTC}}
       - {name: label, in: query, description: These get columns even if no series has them., schema: {type: array, items: {type: string}}}
       - {name: field, in: query, description: "So do these, in a wide table.", schema: {type: array, items: {type: string}}}
+      - {name: text_columns, in: query, description: "So do those of text, in a wide table.", schema: {type: boolean}}
     get:
       operationId: getTable
       summary: Get an answer as a plain table

@@ -207,21 +207,21 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 	setSpentHeaders(w.Header(), answer.Snapshot, answer.Cost, time.Since(start))
 	answer.WithText = body.typeHasText()
 	if opts := tableOf(r); opts != nil {
-		return s.sendFlat(w, opts, flatAggregates(answer, req.Kinds, body.Type, opts.wide), answer.Release)
+		return s.sendFlat(w, opts, flatAggregates(answer, req.Kinds, body.Type, opts), answer.Release)
 	}
 	sendTable(s, w, answer, len(answer.T), chartjson.WriteAggregates, arrowio.WriteAggregates, answer.Release)
 	return nil
 }
 
 // flatAggregates returns a table in which no cell of text can pass for one of numbers. stated is the request's type.
-func flatAggregates(a *chart.Aggregates, kinds series.Kinds, stated string, wide bool) *flat.Table {
+func flatAggregates(a *chart.Aggregates, kinds series.Kinds, stated string, opts *tableOptions) *flat.Table {
 	table := flat.OfAggregates(a)
 	hasText := slices.ContainsFunc(table.Series, func(s series.Series) bool { return series.IsText(s.Name) })
 	switch {
 	case stated == "text":
-	case wide && (stated == "all" || table.KindsCollide()):
+	case opts.wide && (stated == "all" || opts.textColumns || table.KindsCollide()):
 		return table.KindsApart()
-	case !wide && !a.Functions.ShowKind() && (hasText || a.WithText || kinds == series.NumbersElseText): // whose pages need the same columns
+	case !opts.wide && !a.Functions.ShowKind() && (hasText || a.WithText || kinds == series.NumbersElseText): // whose pages need the same columns
 		return table.WithTypes()
 	}
 	return table

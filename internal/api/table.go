@@ -29,6 +29,7 @@ type tableOptions struct {
 	wide bool
 	// The table has columns for these even if the answer has no such series, so that its pages can be joined.
 	labels, fields []string
+	textColumns    bool
 }
 
 type tableKey struct{}
@@ -87,10 +88,13 @@ func takeTableOptions(params url.Values) (opts *tableOptions, err error) {
 	if opts.wide, err = strconv.ParseBool(cmp.Or(params.Get("wide"), "false")); err != nil {
 		return nil, badField("wide", "it must be true or false")
 	}
+	if opts.textColumns, err = strconv.ParseBool(cmp.Or(params.Get("text_columns"), "false")); err != nil {
+		return nil, badField("text_columns", "it must be true or false")
+	}
 	if opts.Zone, err = zones.Parse(cmp.Or(params.Get("zone"), "UTC")); err != nil {
 		return nil, badField("zone", "%v", err)
 	}
-	for _, name := range []string{"label", "field", "wide", "zone", "u", "p"} {
+	for _, name := range []string{"label", "field", "text_columns", "wide", "zone", "u", "p"} {
 		params.Del(name)
 	}
 	return opts, nil

@@ -154,8 +154,11 @@ func TestPagesAddUpToTheWholeAnswerAtOneSnapshot(t *testing.T) {
 		"bins":        {query: &client.AggregateRequest{Scope: scope, Functions: sums[:1], Bins: client.Bins{Of: "wind speed", Width: 2}}, format: client.FlatCSV},
 		"text":        {query: &client.AggregateRequest{Scope: text, Functions: []client.Function{client.Count, client.Last}}, format: client.FlatArrow},
 		"wide":        {query: &client.AggregateRequest{Scope: scope, Every: 3 * time.Second, Functions: sums}, format: client.FlatArrow, wide: true},
-		"chart":       {query: &client.ChartRequest{Scope: named, Points: 4, Neighbours: true}},
-		"states":      {query: &client.StatesRequest{Scope: client.Scope{Selectors: []string{"mode"}, Start: "20000000000", End: "2020-01-01", Type: client.Text}, Period: "10y", Timezone: "UTC"}, format: client.FlatCSV},
+		"coverage": {query: &client.AggregateRequest{
+			Scope: client.Scope{Selectors: []string{"power", `mode{id="10"}`}, Start: scope.Start, End: scope.End}, Every: 3 * time.Second, Previous: true, Functions: []client.Function{client.Coverage},
+		}, format: client.FlatCSV, wide: true},
+		"chart":  {query: &client.ChartRequest{Scope: named, Points: 4, Neighbours: true}},
+		"states": {query: &client.StatesRequest{Scope: client.Scope{Selectors: []string{"mode"}, Start: "20000000000", End: "2020-01-01", Type: client.Text}, Period: "10y", Timezone: "UTC"}, format: client.FlatCSV},
 	} {
 		rows := func(by *client.Client) []string {
 			var out strings.Builder

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
@@ -88,4 +89,26 @@ func (r *rig) flapBesideSnapshots(period time.Duration, fail func(*rig, *sim.Mac
 	}
 	_, _, err = r.chart(sound, chart.Request{Scope: scope, Method: chart.LTTB, Points: 10})
 	r.Must(err)
+}
+
+func TestTheFloorRisesWhileNodesRestartInTurn(t *testing.T) {
+	t.Parallel()
+	var broken error
+	size := func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 1, floorDelay: 40 * time.Second} }
+	result := simulateShape(1, size, func(r *rig) {
+		for turn := range 18 {
+			r.writeSome()
+			m := r.Machines[turn%3]
+			m.Kill()
+			m.Start()
+			r.Sleep(10 * time.Second)
+		}
+		if stats := r.nodes[r.Machines[0].Process].Home.LocalStats(0); stats.LastChange > 0 && stats.Floor == 0 {
+			broken = errors.New("the floor has not risen")
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "nodes_restarting_in_turn_stop_writes", broken, "the floor has not risen")
 }
