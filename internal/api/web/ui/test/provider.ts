@@ -14,6 +14,8 @@ export class Provider {
   flaw: { claims?: object; signature?: "none" | "foreign" } = {};
   lifeSeconds = 3600;
   private key = newKey();
+  /** Made ahead, as that can take longer than a node waits for a token. */
+  private readonly foreignKey = newKey();
   private readonly visits = new Map<string, URLSearchParams>();
   private readonly server = createServer((request, response) => this.serve(request, response));
 
@@ -35,7 +37,7 @@ export class Provider {
     const exp = Math.floor(Date.now() / 1000) + this.lifeSeconds;
     const head = encode({ alg: signature === "none" ? "none" : "RS256", kid: this.key.kid });
     const body = encode({ iss: this.url, aud: "shardline", sub: "ann", groups: ["north"], exp, nonce, ...claims });
-    const { privateKey } = signature === "foreign" ? newKey() : this.key;
+    const { privateKey } = signature === "foreign" ? this.foreignKey : this.key;
     const proof = sign("sha256", Buffer.from(`${head}.${body}`), privateKey).toString("base64url");
     return `${head}.${body}.${signature === "none" ? "" : proof}`;
   }
