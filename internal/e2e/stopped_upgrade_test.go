@@ -149,7 +149,11 @@ func TestAStandbyThatWasStoppedAsAWholeGoesOn(t *testing.T) {
 	t.Parallel()
 	standby, store := upgradeHeld(t, "0.6.0", "standby"), "file://"+pinned(t, "0.6.0", "store")
 	standby.wantSecondsUpTo(lastBackedUp)
-	standby.wantText(standby.shardline("status"), "Standby of cluster")
+	status, err := standby.run(binary, "status")
+	if standby.wantText(status, "Standby of cluster"); err != nil { // it may have found out that its store has moved
+		standby.wantText(err.Error(), "problems found: 1")
+		standby.wantText(status, "has no backup of cluster")
+	}
 
 	standby.catchUpWithMoved(upgradeHeld(t, "0.6.0", "source"), store)
 	standby.wantSecondsUpTo(lastWritten)
