@@ -85,9 +85,9 @@ func (c *retentionCommand) confirm(ctx context.Context, node *admin.Client, chan
 	case err != nil || loss.Points == 0:
 		return err
 	case !c.Yes:
-		return notConfirmed(describeLoss(loss.Series, loss.Points))
+		return notConfirmed(describeLoss(loss.Series, loss.Points) + andSpared(loss.Spared))
 	}
-	fmt.Println("This deletes", describeLoss(loss.Series, loss.Points))
+	fmt.Println("This deletes", describeLoss(loss.Series, loss.Points)+andSpared(loss.Spared))
 	return nil
 }
 

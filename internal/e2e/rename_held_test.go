@@ -257,3 +257,25 @@ func TestAnOlderCommandsRenameIsRefusedAndLosesNothing(t *testing.T) {
 	states := s.answerTo("/api/v1/states", fmt.Sprintf(`{"series": ["limit{site=\"new\"}"], "start": %d, "end": %d}`, ago(400), ago(0)))
 	s.wantText(states, `"v":[3000,2000,2500]`)
 }
+
+func TestPreviewsCountTheValuesOfADeviceThatWouldDie(t *testing.T) {
+	t.Parallel()
+	s, now := newSite(t, 1), time.Now()
+	ago := func(hours int) int64 { return now.Add(-time.Duration(hours) * time.Hour).UnixNano() }
+	s.shardline("field", "set", "serial", "--hold", "forever")
+	s.write(fmt.Sprintf(`m,turbine=T1 rated=1,serial=1,wind=1 %[1]d
+m,turbine=T2 rated=2,rpm=2 %[1]d
+m,turbine=T1 wind=2 %[2]d
+m,turbine=T1 wind=3 %[3]d
+m,turbine=T2 wind=4 %[2]d
+m,turbine=T2 rpm=5 %[4]d`, ago(100), ago(30), ago(20), ago(1)))
+	s.shardline("admin", "retention", "--keep", "50h", "--yes")
+	for range 2 {
+		s.wantText(s.refused("admin", "delete", "wind"), "3 points of 2 series and 2 held values")
+		s.wantText(s.refused("admin", "delete", "wind", "--start", "now-40h"), "3 points of 2 series and 2 held values")
+		s.wantText(s.refused("admin", "delete", "wind", "--start", "now-40h", "--end", "now-25h"), "2 points of 2 series, ")
+		s.wantText(s.refused("admin", "delete", "wind", "--start", "now-25h"), "1 point of 1 series, ")
+		s.wantText(s.refused("admin", "retention", "--keep", "10h"), "3 points of 2 series and 2 held values")
+		s.check(s.client.Seal(t.Context()))
+	}
+}

@@ -78,7 +78,7 @@ func (n *Node) PreviewRetention(ctx context.Context, req admin.RetentionChange) 
 		if err != nil {
 			return admin.Loss{}, err
 		}
-		loss.Series, loss.Points = loss.Series+counted.Series, loss.Points+counted.Points
+		loss.Series, loss.Points, loss.Spared = loss.Series+counted.Series, loss.Points+counted.Points, loss.Spared+counted.Spared
 	}
 	return loss, nil
 }

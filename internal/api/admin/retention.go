@@ -27,5 +27,6 @@ type RetentionChange struct {
 type Loss struct {
 	Series int64  `json:"series"`
 	Points int64  `json:"points"`
-	Basis  string `json:"basis"` // stands for the rules before the change
+	Spared int64  `json:"spared,omitempty"` // the values that would go with the last points of their devices
+	Basis  string `json:"basis"`            // stands for the rules before the change
 }

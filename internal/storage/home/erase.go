@@ -149,11 +149,15 @@ func (e *erasure) batch(ctx context.Context) error {
 	}
 }
 
-// countSpared follows a batch. A change of retention takes no such value.
+// countSpared follows a batch. A change of retention takes such a value only with its device's last point.
 func (e *erasure) countSpared(ctx context.Context) error {
 	batch := e.counted
-	if e.counted = nil; batch == nil || len(batch.Series) == 0 || e.req.Narrowing != nil {
+	if e.counted = nil; batch == nil || len(batch.Series) == 0 {
 		return nil
+	}
+	orphans, err := e.countOrphans(ctx, batch)
+	if e.spared += orphans; err != nil || e.req.Narrowing != nil {
+		return err
 	}
 	spared, err := e.svc.countSpared(ctx, e.group, batch.Checked, Selection{IDs: batch.Series, First: batch.First, Last: batch.Last})
 	e.spared += spared
