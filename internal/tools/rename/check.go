@@ -140,7 +140,7 @@ func (c *cursor) seek(t int64) (p point, err error) {
 		if c.at < len(c.row.T) {
 			continue
 		}
-		if c.row, err = c.from.Next(); err == io.EOF { // a wrapped one is a broken connection
+		if c.row, err = c.from.Next(); err == io.EOF { //nolint:errorlint // a wrapped one is a broken connection
 			c.row = client.Points{T: []int64{math.MaxInt64}, V: []float64{0}}
 		} else if err != nil {
 			return p, err

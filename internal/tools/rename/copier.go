@@ -22,7 +22,7 @@ type copier struct {
 func (c *copier) copy(in *client.Export, limit int64) error {
 	for c.points < limit {
 		p, err := in.Next()
-		if err == io.EOF { // a wrapped one is a broken connection
+		if err == io.EOF { //nolint:errorlint // a wrapped one is a broken connection
 			break
 		} else if err != nil {
 			return err

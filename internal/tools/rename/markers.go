@@ -31,7 +31,7 @@ func eachMarkersExtent(ctx context.Context, cluster *client.Client, scope client
 	var moves []*Move
 	for {
 		row, err := in.Next()
-		if err == io.EOF { // a wrapped one is a broken connection
+		if err == io.EOF { //nolint:errorlint // a wrapped one is a broken connection
 			break
 		} else if err != nil {
 			return err
