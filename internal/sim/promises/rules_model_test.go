@@ -39,11 +39,15 @@ rules:
 type pager struct {
 	down   bool
 	endsAt map[string]time.Time // by rule and turbine
+	relay  func(body []byte)    // if not nil, it gets each post too
 }
 
 func (p *pager) post(_ context.Context, _ string, body []byte) error {
 	if p.down {
 		return errors.New("connection refused")
+	}
+	if p.relay != nil {
+		p.relay(body)
 	}
 	var alerts []struct {
 		Labels map[string]string
