@@ -279,3 +279,16 @@ m,turbine=T2 rpm=5 %[4]d`, ago(100), ago(30), ago(20), ago(1)))
 		s.check(s.client.Seal(t.Context()))
 	}
 }
+
+func TestARestoreSparesTheLastPointThatIsTooOld(t *testing.T) {
+	t.Parallel()
+	s, now, to := newSite(t, 1), time.Now(), "file://"+t.TempDir()
+	ago := func(hours int) int64 { return now.Add(-time.Duration(hours) * time.Hour).UnixNano() }
+	s.write(fmt.Sprintf("m valve=\"OPEN\" %d\nm valve=\"SHUT\" %d\nm power=1 %d", ago(100), ago(30), ago(0)))
+	s.shardline("admin", "retention", "--keep", "50h", "--yes")
+	s.shardline("backup", "--to", to)
+	s.shardline("admin", "delete", "valve", "--yes")
+	s.shardline("admin", "retention", "--keep", "10h", "--yes")
+	s.refused("restore", "--from", to, "--match", "valve")
+	s.wantText(s.answerTo("/api/v1/states", fmt.Sprintf(`{"series": ["valve"], "start": %d, "end": %d}`, ago(5), ago(0))), `"v":["SHUT"]`)
+}

@@ -1,13 +1,13 @@
-# A value that expires during a rename is lost
+# After a rename or a restore, an older value holds
 
 State: fixed
+Covers: restore_match_brings_outdated_held_value
 
-**Found by** a tester of deletes, renames and retention, a model.
+**Found by** testers of renames, retention and backups, which were models.
 
-**How it showed.** After a rename that exited with 0, over 300 of 3,000 stopped turbines read RUN.
+| How it showed | Cause | Fix |
+|---|---|---|
+| Over 300 of 3,000 stopped turbines read RUN after a rename | The old device had lost its other points, so a mode that expired before its own step went as a dead device's | No device counts as dead while a rename is unfinished |
+| `restore --match` refused a valve's SHUT as too old, and brought back the earlier OPEN | The refused points were only counted | The write that refuses them [records them as lost](../lost-spans.md), and spares the last |
 
-**Cause.** A rename goes through the fields of one retention rule at a time. The old device so lost its live points first. When its last mode then expired it was dead, and lost that value before the rename came to it.
-
-**Fix.** No dead device loses its values while a rename is unfinished, or while a restore runs.
-
-**Test.** `TestADeadDeviceKeepsItsValuesUntilARenameEnds`.
+**Tests.** `TestADeadDeviceKeepsItsValuesUntilARenameEnds` and `TestARestoreSparesTheLastPointThatIsTooOld`.
