@@ -34,6 +34,10 @@ func (a absent) List(_ context.Context, scope *chart.Scope, _ int) (*chart.Listi
 	return nil, a.failure(scope)
 }
 
+func (a absent) Fields(_ context.Context, scope *chart.Scope) (*chart.Fields, error) {
+	return nil, a.failure(scope)
+}
+
 func (a absent) Renew(ctx context.Context, scope *chart.Scope) error {
 	return a.Export(ctx, scope, nil, nil)
 }

@@ -33,6 +33,13 @@ func TestNodeComesBackWhenItsDiskDoes(t *testing.T) {
 	})
 	_, err := post(c.URLs()[0]+"/write", `alarms code="E1" 1`, http.StatusServiceUnavailable)
 	check(t, err)
+	for _, path := range []string{"fields", "series", "labels", "devices", "schema", "gateways", "boards", "alerts", "rules"} {
+		resp, err := http.Get(c.URLs()[0] + "/api/v1/" + path)
+		check(t, err)
+		if check(t, resp.Body.Close()); resp.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("%s gives %s", path, resp.Status)
+		}
+	}
 	left, err := net.Dial("tcp", strings.TrimPrefix(c.URLs()[0], "http://"))
 	check(t, err)
 	_, err = io.WriteString(left, "POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 18\r\n\r\n"+`alarms code="E2" 2`)

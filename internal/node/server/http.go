@@ -56,7 +56,7 @@ func (s *server) refuse(reason string) {
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { fail(w, errors.New(reason)) })
 	s.install(api.Config{
 		Backend: api.Backend{
-			Querier: down, Writer: down, Seal: down.Seal, Delete: down.Delete,
+			Querier: down, Writer: down, Seal: down.Seal, Delete: down.Delete, Fields: down.Fields,
 			Groups: func() int { return 1 }, Health: down.check, Ready: down.check,
 		},
 		Metrics: s.newMetrics(), Admin: mux, InfluxQL: influxql.NewHandler(down),
