@@ -53,12 +53,12 @@ func parseFile(text string) ([]draft, error) {
 	if err := decoder.Decode(&first); errors.Is(err, io.EOF) {
 		return nil, refuse(1, "the file is empty: it needs a list of rules")
 	} else if err != nil {
-		return nil, syntaxError(err)
+		return nil, syntaxError(text, err)
 	}
 	if err := decoder.Decode(&second); err == nil {
 		return nil, refuse(second.Line, "a second document begins: list all rules in one")
 	} else if !errors.Is(err, io.EOF) {
-		return nil, syntaxError(err)
+		return nil, syntaxError(text, err)
 	}
 	p := new(parser)
 	var drafts []draft
@@ -72,12 +72,24 @@ func parseFile(text string) ([]draft, error) {
 	return drafts, p.err
 }
 
-func syntaxError(err error) error {
-	message := strings.TrimPrefix(err.Error(), "yaml: ")
-	if !strings.HasPrefix(message, "line ") { // the library leaves out the first
-		return refuse(1, "%.300s", message)
+func syntaxError(text string, err error) error {
+	line, message := 1, strings.TrimPrefix(err.Error(), "yaml: ") // the library leaves out the first line's number
+	if _, err := fmt.Sscanf(message, "line %d:", &line); err == nil {
+		_, message, _ = strings.Cut(message, ": ")
 	}
-	return cluster.Errorf(cluster.BadRequest, "%.300s", message)
+	if strings.HasSuffix(message, "cannot start any token") && indentsWithTab(text, line) {
+		message = "it is indented with a tab: use spaces"
+	}
+	return refuse(line, "%.300s", message)
+}
+
+func indentsWithTab(text string, number int) bool {
+	for line := range strings.Lines(text) {
+		if number--; number == 0 {
+			return strings.HasPrefix(strings.TrimLeft(line, " -"), "\t")
+		}
+	}
+	return false
 }
 
 // parser keeps its first error. Its methods take a nil node for a key that was left out, and then return zero.

@@ -38,6 +38,9 @@ func TestAFileIsRead(t *testing.T) {
 func TestAMistakeIsNamedWithItsLine(t *testing.T) {
 	for _, c := range [][3]string{
 		{goodFile, "", "line 1: the file is empty"},
+		{goodFile, "rules:\n\t- {name: a}", "line 2: it is indented with a tab"},
+		{goodFile, "\trules: []", "line 1: it is indented with a tab"},
+		{goodFile, "rules:\n  - @a", "line 2: found character that cannot start any token"},
 		{"rules:", "rule:", `line 1: the file has no key "rule"`},
 		{"for: 10m", "fro: 10m", `line 3: alert has no key "fro"`},
 		{"for: 10m", "for: 10", "line 3: for:"},
