@@ -47,7 +47,8 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, q Query, opts CopyOption
 	if opts.Format < FlatCSV {
 		p.step = 0 // these have each series once
 	}
-	p.client, p.wholeDevices, p.ask = c, opts.Wide, func(scope Scope) error {
+	p.wholeDevices = p.wholeDevices || opts.Wide
+	p.client, p.ask = c, func(scope Scope) error {
 		call, err := opts.call(q, scope, p)
 		if err != nil {
 			return err

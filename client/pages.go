@@ -21,7 +21,7 @@ func (r *StatesRequest) pager() *pager { return &pager{whole: r.Scope, takesText
 func (r *AggregateRequest) pager() *pager {
 	p := &pager{whole: r.Scope, by: r.By, inRange: !r.Previous, wholeDevices: r.Where != ""}
 	needsNumbers := func(f Function) bool { return f != Count && f != First && f != Last && f != Coverage }
-	p.needsNumbers = r.Each != "" || slices.ContainsFunc(r.Functions, needsNumbers)
+	p.needsNumbers = r.Each != "" || r.Where != "" && r.Type != Text || slices.ContainsFunc(r.Functions, needsNumbers)
 	p.takesText = !p.needsNumbers && !slices.Contains(r.Functions, Coverage)
 	needsOtherWindows := func(f Function) bool { return f == TimeWeightedMean || f == Energy || f == Increase || f == Coverage }
 	if r.Period+r.Timezone == "" && r.Every > 0 && !slices.ContainsFunc(r.Functions, needsOtherWindows) && !needsOtherWindows(r.Each) {

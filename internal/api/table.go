@@ -100,6 +100,9 @@ func takeTableOptions(params url.Values) (opts *tableOptions, err error) {
 	return opts, nil
 }
 
+// commaLists are the members whose items a parameter separates with commas.
+var commaLists = []string{"functions", "by", "fields"}
+
 func bodyOf(params url.Values) ([]byte, error) {
 	body := map[string]any{}
 	for name, values := range params {
@@ -108,7 +111,7 @@ func bodyOf(params url.Values) ([]byte, error) {
 			switch {
 			case value != strings.ToValidUTF8(value, ""):
 				return nil, badField("query string", "it is not UTF-8")
-			case name == "functions" || name == "by":
+			case slices.Contains(commaLists, name):
 				for item := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ',' }) {
 					items = append(items, item)
 				}
@@ -119,7 +122,7 @@ func bodyOf(params url.Values) ([]byte, error) {
 			}
 		}
 		switch {
-		case name == "series" || name == "functions" || name == "by":
+		case name == "series" || slices.Contains(commaLists, name):
 			body[name] = items
 		case len(items) > 1:
 			return nil, badField("query string", "%.32q comes twice", name)

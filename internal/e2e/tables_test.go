@@ -70,6 +70,7 @@ func TestAnswersComeAsPlainTables(t *testing.T) {
 			`mode,m,7,"1970-01-01T00:00:00.000000000Z",,text,"""=1+1"""` + "\nn,m,7,\"1970-01-01T00:00:00.000000000Z\",3.0,integer,\n",
 		"export.csv?" + all + "series=" + url.QueryEscape(`{"name":"d","expr":"2*n","devices":"{id=\"7\"}"}`): "name,_measurement,id,time,value\n" +
 			"d,m,7,1970-01-01T00:00:00.000000000Z,6.0\n",
+		"aggregate.csv?series=%7Bid%3D%227%22%7D&where=n%3E2&fields=power,n&functions=sum": "name,_measurement,id,time,sum\nn,m,7,,3.0\npower,m,7,,1.0\n",
 		"export.csv?series=none": "name,time,value\n",
 	} {
 		if status, got := s.getTable(path); status != http.StatusOK || got != want {
@@ -140,7 +141,7 @@ func TestPagesAddUpToTheWholeAnswerAtOneSnapshot(t *testing.T) {
 		Selectors: []string{`{_measurement="m"}`}, Start: "1000000000", End: "12000000000",
 		Derived: []client.Derived{{Name: "excess", Expr: "power - mast", Devices: `{id!=""}`, With: map[string]string{"mast": `power{id="",site="n"}`}}},
 	}
-	text, named := scope, scope
+	text, named, devices := scope, scope, client.Scope{Selectors: scope.Selectors, Start: scope.Start, End: scope.End}
 	text.Type, text.Derived, named.Series = client.All, nil, []client.Series{{Name: "none", Labels: map[string]string{"other": "x"}}}
 	sums := []client.Function{client.Count, client.Sum, client.Max}
 	for name, c := range map[string]struct {
@@ -154,6 +155,8 @@ func TestPagesAddUpToTheWholeAnswerAtOneSnapshot(t *testing.T) {
 		"bins":        {query: &client.AggregateRequest{Scope: scope, Functions: sums[:1], Bins: client.Bins{Of: "wind speed", Width: 2}}, format: client.FlatCSV},
 		"text":        {query: &client.AggregateRequest{Scope: text, Functions: []client.Function{client.Count, client.Last}}, format: client.FlatArrow},
 		"wide":        {query: &client.AggregateRequest{Scope: scope, Every: 3 * time.Second, Functions: sums}, format: client.FlatArrow, wide: true},
+		"where":       {query: &client.AggregateRequest{Scope: devices, Where: "power > 2", Fields: []string{"wind speed"}, Every: 2 * time.Second, Functions: sums}, format: client.FlatCSV},
+		"count where": {query: &client.AggregateRequest{Scope: devices, Where: "power > 2", Fields: []string{"power"}, Every: 2 * time.Second, Functions: sums[:1]}, format: client.FlatCSV},
 		"coverage": {query: &client.AggregateRequest{
 			Scope: client.Scope{Selectors: []string{"power", `mode{id="10"}`}, Start: scope.Start, End: scope.End}, Every: 3 * time.Second, Previous: true, Functions: []client.Function{client.Coverage},
 		}, format: client.FlatCSV, wide: true},
