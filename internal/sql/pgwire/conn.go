@@ -146,11 +146,19 @@ func (c *conn) flushIfFull() error {
 	return c.flush()
 }
 
+// errResultChanged has a driver prepare its statement again. Some know it by its words, and others by PostgreSQL's routine.
+var errResultChanged = value.Errorf(value.FeatureNotSupported, "cached plan must not change result type")
+
 func response(severity string, err error) *pgproto3.ErrorResponse {
+	var routine string
+	if errors.Is(err, errResultChanged) {
+		routine = "RevalidateCachedQuery"
+	}
 	e := source.AsSQLError(err)
 	clean := func(s string) string { return strings.ToValidUTF8(strings.ReplaceAll(s, "\x00", `\x00`), "\uFFFD") }
 	return &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: string(e.Code), Message: clean(e.Message), Hint: clean(e.Hint), Position: int32(e.Position),
+		Routine: routine,
 	}
 }
 

@@ -129,7 +129,7 @@ func (c *conn) bindQuery(query *syntax.Select, s *statement, m *pgproto3.Bind) (
 			return err
 		}
 		if s.columns != nil && !slices.Equal(s.columns, r.query.Columns) {
-			return value.Errorf(value.FeatureNotSupported, "cached plan must not change result type") // drivers know these words
+			return errResultChanged
 		}
 		r.query.Root, err = pushdown.Rewrite(r.ctx, r.query.Root, r.settings, r.budget)
 		return err
