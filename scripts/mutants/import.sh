@@ -82,4 +82,5 @@ mutant import-heading-words tools/importer/guess/statedzone.go '!isAccountedFor(
 mutant import-other-languages tools/importer/guess/zonesigns.go ' || namesSomeClock(text)' '' ./internal/tools/importer -run InManyLanguages
 mutant import-some-offsets tools/importer/guess/survey.go ', s.timeline.offsets)' ')' ./internal/tools/importer -run InSomeRows
 mutant import-zoned-int96 tools/importer/reader/parquet.go 'spell = spellInt96InUTC' 'spell = spellInt96' ./internal/tools/importer -run NotShiftedAgain
+mutant import-hourly-hides-clock tools/importer/guess/hourly.go 'if whoseClock.' 'if false && whoseClock.' ./internal/tools/importer -run DataIsHourly
 mutant import-cut-only-row tools/importer/reader/tables.go 'return false, errCutRow' 'return false, nil' ./internal/tools/importer -run WhereverItIsCut

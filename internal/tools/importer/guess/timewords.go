@@ -54,18 +54,18 @@ var (
 
 // namesSomeClock reports whether a remark has a word for a time in another language, and also words that may say which clock that is.
 func namesSomeClock(text string) bool {
-	words := wordsOf(text)
+	words := wordsOf(withoutHourly(text))
 	return (slices.ContainsFunc(words, clockWord.MatchString) || clockSign.MatchString(text)) &&
 		(slices.ContainsFunc(words, localWord.MatchString) || !countedSetting.MatchString(text) && slices.ContainsFunc(words, isStrange))
 }
 
 func isStrange(word string) bool { return !timeWord.MatchString(word) && !nameWord.MatchString(word) }
 
-// isAccountedFor reports whether each word of a time's heading names a time, its format, or a zone in the way that a file can state one.
-// A heading of one letter says nothing.
+// isAccountedFor reports whether each word of a time's heading names a time, what it is of, its format, or a zone in the way that a file
+// can state one. A heading of one letter says nothing.
 func isAccountedFor(heading string) bool {
 	tokens, _ := tokenize(heading)
 	return len(heading) == 1 || !slices.ContainsFunc(wordsOf(strings.ReplaceAll(fixedClock.ReplaceAllString(tokens, ""), "utcoffset", "")), func(word string) bool {
-		return isStrange(word) && !zoneLabel.MatchString(word) && !localWord.MatchString(word)
+		return isStrange(word) && !subjectWord.MatchString(word) && !zoneLabel.MatchString(word) && !localWord.MatchString(word)
 	})
 }
