@@ -23,13 +23,14 @@ The losing options were reasoned about, and not built, unless a number is given.
 | How a rule finds results whose points are gone | Their own group hands over their span, as a giver does its marks | Each group lists `into`: every group reads every name. Carrying marks along: a deleted rule has none. `experiments/lost/recheck-sources-of-restored-results.patch` looked only from the first point on |
 | A chain's intermediate series | The leader asks the feeding rule before each expiry, and a new series has no cut-off | Waits that the feeding rule sends: one that is never released fills the disks, and one that lapses loses points. Moving a cut-off back: that needs a tombstone and the spared value first |
 | An episode that began in lost time | The stored start | Keeping points until episodes are stored: any reader's alert could then stop expiry |
-| Results of 0.7.0 beyond their device's points | Recorded as lost, once | Erasing them: a cluster that 0.7.0 restored has no sign of a dead device's losses. Taking all earlier time as lost: no upgraded cluster could load an archive |
+| Statistics of 0.7.0 that have no points | Recorded as lost, once | Erasing them: a cluster that 0.7.0 restored has no sign of a dead device's losses. Taking all earlier time as lost: no upgraded cluster could load an archive |
 
 ## What we got wrong
 
 - **Comparing results after each move.** It looked like the safe thing. But under moves that never end, points failed to expire within two minutes in 7 of 10 seeds. Now a giver does so only if it had yet to.
 - **Sharing a survey for 2 s.** In 3 of 76 seeds of the model, a late point came just before retention was shortened, and the second rule of a chain missed it. A survey is now shared only within one version of the topology.
 - **Recording a whole stretch as left out.** A rename brings the raw points before the statistics, so all their history counted as lost, and no later rule could read it. The two ends are enough.
+- **Keeping only the results of 0.7.0 beyond their device's points.** A tester [lost 200 means](bugs/upgrade_erases_imported_history.md) beside an older field. It now goes window by window.
 - The model also found that [a lone standby stopped expiring](bugs/promoted_lone_standby_expires_nothing.md), and that a group could record losses of a device that it had given away, which failed backups.
 
 ## The cost
@@ -53,5 +54,6 @@ With a chain and retention, each node asks every group once before an expiry.
 
 - A late point whose intermediate statistic is older than that series' cut-off does not reach the next rule. Its window there is final.
 - The episodes of a silence are not compared when a rule begins, so those of points that were deleted while no rule ran stay.
-- Points that users add to a rule's series are erased when it next begins, unless their source's times are lost.
+- [Points that clients add](bugs/restore_erases_senders_means.md) to a rule's series are kept only if the rule saw them come.
+- In a chain of three, a rule that is stopped holds back all of the second measurement, whatever its scope.
 - The count of left-out windows begins again when a device moves or the cluster is restored.

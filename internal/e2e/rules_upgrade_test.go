@@ -59,6 +59,13 @@ func TestRulesBeginAfterARollingUpgrade(t *testing.T) {
 	s.awaitText(sums(s), `"last":[31,3,4]`)
 	s.awaitText(s.asking("", "GET /api/v1/alerts"), fmt.Sprint(`"since":`, 4*hour))
 
+	erase(3 * hour)
+	s.awaitText(sums(s), `"last":[31,4]`)
+	write(3, 3*hour)
+	s.awaitText(sums(s), `"last":[31,3,4]`)
+
+	// Until then a backup cannot tell a deleted point from one that the last release lost.
+	s.await("the rules to catch up", time.Minute, func() bool { return strings.Count(s.shardline("rule", "list"), " ok") == 2 })
 	erase(4 * hour)
 	s.shardline("backup", "--to", to)
 	fresh := newSite(t, 1)

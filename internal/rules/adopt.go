@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/rule"
@@ -16,13 +17,57 @@ import (
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// Release 0.7.0 kept results that lay beyond their device's points, and may have nothing left to show that those were lost, as
+// Release 0.7.0 kept results that have no points, and may have nothing left to show that those were lost, as
 // after a restore. So when a rule first compares such results, it records their times as lost. Then it counts as Adopted.
+// It does the same for the points that clients write among its statistics.
 
-const adoptEvery = 5 * time.Second
+const adoptEvery = 2 * time.Second
 
-// adoptResults comes before a group logs the spans of results that may be that old.
-func (s *Service) adoptResults(ctx context.Context, w home.Watcher, req *handOverRequest) error {
+func (p *program) isAdopting() bool {
+	return p != nil && !p.Adopted && !p.Deleted && p.spec.IsCurrent()
+}
+
+// historyStatistics is olderStatistics for times in which no delete is known.
+func (r *round) historyStatistics(ctx context.Context, batch []job) error {
+	return r.recordStatistics(ctx, batch, true)
+}
+
+// adoptStatistics makes final the stored statistics that have no points.
+func (r *round) adoptStatistics(ctx context.Context, results []result, stored map[series.Series][]chart.Point) error {
+	var lost []retention.Lost
+	for i := range results {
+		res := &results[i]
+		if !res.adopts {
+			continue
+		}
+		var spans retention.Spans
+		changes := timesOf(r.group.State.Changes(r.Name, res.source.device)) // which may be deletes
+		for _, p := range pointsIn(stored[res.series], res.source.Meet(rule.Span{From: math.MinInt64, To: r.horizon})) {
+			if res.final.has(p.T) || len(pointsIn(res.points, r.wholeWindows(rule.Including(p.T, p.T)))) > 0 {
+				continue
+			}
+			if window := r.wholeWindows(rule.Including(p.T, p.T)); slices.ContainsFunc(changes, func(s rule.Span) bool { return !s.Meet(window).Empty() }) {
+				continue
+			}
+			if n := len(spans) - 1; n >= 0 && len(pointsIn(res.points, rule.Including(spans[n].Last, p.T))) == 0 {
+				spans[n].Last = p.T
+			} else {
+				spans = append(spans, retention.Span{First: p.T, Last: p.T})
+			}
+		}
+		if len(spans) > 0 {
+			res.final = timesOf(slices.Concat(res.final, finalTimes(spans, r.spec.Every, 0)))
+			lost = append(lost, retention.Lost{Series: series.Series{Name: res.source.names[0], Device: res.source.device}, Spans: spans})
+		}
+	}
+	if r.Adopted && len(r.Control.Topology().Renames) > 0 { // which may yet bring their points, and has brought what those have lost
+		return nil
+	}
+	return r.lose(ctx, lost)
+}
+
+// adoptEpisodes comes before a group logs the spans of stored ones. It makes final those from before their device's first point.
+func (s *Service) adoptEpisodes(ctx context.Context, w home.Watcher, req *handOverRequest) error {
 	c, err := s.readCatalog(ctx)
 	if err != nil {
 		return err
@@ -44,12 +89,9 @@ func (s *Service) adoptResults(ctx context.Context, w home.Watcher, req *handOve
 			spans = spans.Union(retention.Spans{{First: span.From, Last: span.To - 1}})
 		}
 		if points := w.State.WatchedExtent(p.Name, g.Device); !points.Empty() {
-			if points = widened(points, []int64{max(1, p.spec.Every)}); p.Alert != nil { // the last values hold on
-				points.To = math.MaxInt64
-			}
-			spans = spans.Without(points.From, points.To-1)
+			spans = spans.Without(points.From, math.MaxInt64)
 		}
-		for _, name := range slices.Concat(g.Names, p.fields) {
+		for _, name := range p.fields {
 			if len(spans) > 0 {
 				lost = append(lost, retention.Lost{Series: series.Series{Name: name, Device: g.Device}, Spans: spans})
 			}
@@ -62,15 +104,14 @@ func (s *Service) adoptResults(ctx context.Context, w home.Watcher, req *handOve
 func (s *Service) noteAdoptions(ctx context.Context) {
 	for sched.Sleep(ctx, s.Runtime, adoptEvery) == nil {
 		c := s.catalog.Load()
-		isPending := func(p *program) bool { return p != nil && !p.Adopted && !p.Deleted && p.spec.IsCurrent() }
-		if s.isIdle() || !slices.ContainsFunc(c.programs, isPending) {
+		if s.isIdle() || !slices.ContainsFunc(c.programs, (*program).isAdopting) {
 			continue
 		}
 		brief, cancel := s.Runtime.WithTimeout(access.With(ctx, access.Unlimited), callLimit)
-		all, _ := s.List(brief) // the next try may work
+		all, _ := s.list(brief) // the next try may work
 		var changed []rule.Rule
 		for _, status := range all {
-			if p := c.named(status.Name); isPending(p) && status.State == rule.OK {
+			if p := c.named(status.Name); p.isAdopting() && status.State == rule.OK {
 				changed = append(changed, p.Rule)
 				changed[len(changed)-1].Adopted = true
 			}

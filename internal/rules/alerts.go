@@ -197,7 +197,7 @@ func (a *alerting) conclude(f *finding) (res result, mayDiffer bool) {
 	if goesOn && !f.partial && (a.mayBeStored() || a.isEpisode(f.spans[0]) != f.known || isRecent && !f.known) {
 		res.source.From = f.spans[0].From
 	}
-	res.points = a.transitions(f.spans, res.source.Span)
+	res.points, res.episodes = a.transitions(f.spans, res.source.Span), f.spans
 	isExplained := goesOn && a.isEpisode(f.spans[0]) || a.older[f.device] || len(res.points) > 0 && res.points[0].T == f.From
 	if was.Open && was.Since < res.source.From && !isExplained { // it has ended by no change of points, as when they expire
 		res.points = slices.Insert(res.points, 0, chart.Point{T: f.From})
@@ -278,7 +278,7 @@ func (r *round) olderAlerts(ctx context.Context, batch []job) error {
 			}
 		}
 		points := r.transitions(found[j.device], j.Span)
-		results = append(results, result{series: episodesOf(r.Name, j.device), source: j, points: points})
+		results = append(results, result{series: episodesOf(r.Name, j.device), source: j, points: points, episodes: found[j.device]})
 		if len(points) > 0 && points[len(points)-1].T >= r.liveFrom {
 			delete(r.task.screen.devices, j.device)
 		}

@@ -1,12 +1,14 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -31,11 +33,16 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 		res := &results[i]
 		sources := r.sourcesOf(res.source)
 		for k, name := range sources {
+			for _, lost := range r.group.State.LostAtMost(name) { // which may hide gaps between the final times
+				if n := len(res.final); n > 0 {
+					res.doubt = timesOf(append(res.doubt, rule.Including(lost.First, min(lost.Last, res.final[n-1].To-1))))
+				}
+			}
 			enders := sources[k : k+1]
 			if r.Alert.IsSilence() {
 				enders = sources
 			}
-			for _, gap := range r.unsparedGaps(name, res.source.Span) {
+			for _, gap := range r.unsparedGaps(name, res) {
 				shadows = append(shadows, shadow{res, gap, len(probes), len(probes) + len(enders)})
 				for _, ender := range enders {
 					probes = append(probes, probe{ender, gap.From})
@@ -57,14 +64,50 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 				last = min(last, p.T)
 			}
 		}
+		if last == math.MaxInt64 && s.most.To == math.MaxInt64 && !r.Alert.IsSilence() {
+			s.of.afterAll = timesOf(append(s.of.afterAll, s.most))
+			continue
+		}
 		s.of.doubt = timesOf(append(s.of.doubt, rule.Including(s.most.From, rule.Shift(last, r.lasting())).Meet(s.most)))
+	}
+	for i := 0; i < len(results) && !r.Alert.IsSilence(); i++ {
+		r.addClosings(&results[i])
 	}
 	return nil
 }
 
-// unsparedGaps returns the times between and after a series' lost spans that meet some span, and begin with no known value.
-func (r *round) unsparedGaps(name series.Series, within rule.Span) (gaps []rule.Span) {
-	lost := r.group.State.LostAtMost(name)
+// lostUpTo returns the end of a span, or of a stretch that meets it in which some jobs' sources may have lost points.
+func (r *round) lostUpTo(jobs []job, within rule.Span) int64 {
+	end := within.To
+	for _, j := range jobs {
+		for _, name := range r.sourcesOf(j) {
+			if stretch, has := finalTimes(r.group.State.LostAtMost(name), 0, 0).around(within.To - 1); has {
+				end = max(end, stretch.To)
+			}
+		}
+	}
+	return end
+}
+
+// addClosings is for a condition that has changed. An episode of the former one may have a final start, and must not stay open.
+func (r *round) addClosings(res *result) {
+	for _, kept := range timesOf(slices.Concat(res.final, res.doubt, res.afterAll)) {
+		t := kept.To
+		goesOn := func(s rule.Span) bool { return s.From <= t && t <= s.To && r.isEpisode(s) }
+		at, isTaken := slices.BinarySearchFunc(res.points, t, func(p chart.Point, t int64) int { return cmp.Compare(p.T, t) })
+		if res.source.From <= t && t < res.source.To && !isTaken && !slices.ContainsFunc(res.episodes, goesOn) {
+			res.points, res.closings = slices.Insert(res.points, at, chart.Point{T: t}), append(res.closings, t)
+		}
+	}
+}
+
+// unsparedGaps returns the times between and after a series' lost spans that meet a result's, and begin with no known value.
+func (r *round) unsparedGaps(name series.Series, res *result) (gaps []rule.Span) {
+	within := res.source.Span
+	lost := slices.DeleteFunc(slices.Clone(r.group.State.LostAtMost(name)), func(span retention.Span) bool { // those that had no point after all
+		meets := func(final rule.Span) bool { return !final.Meet(rule.Including(span.First, span.Last)).Empty() }
+		return within.From <= span.First && span.First < within.To && !slices.ContainsFunc(res.final, meets)
+	})
 	spared, isSpared := r.group.State.SparedAt(name)
 	for i, span := range lost {
 		gap := rule.Span{From: rule.Shift(span.Last, 1), To: math.MaxInt64}
@@ -91,11 +134,11 @@ func withFalseSilences(final times, points []chart.Point) times {
 	return timesOf(all)
 }
 
-// episodesBefore returns the last stored point before some time, for the results that would add one in doubt.
+// episodesBefore returns the last stored point before some time, for the results that would add one in doubt, or a closing.
 func (r *round) episodesBefore(ctx context.Context, results []result, t int64) (map[series.Series]*chart.Point, error) {
 	var probes []probe
 	for _, res := range results {
-		if len(res.doubt) > 0 && slices.ContainsFunc(res.points, func(p chart.Point) bool { return res.doubt.has(p.T) }) {
+		if len(res.closings)+len(res.afterAll) > 0 || len(res.doubt) > 0 && slices.ContainsFunc(res.points, func(p chart.Point) bool { return res.doubt.has(p.T) }) {
 			probes = append(probes, probe{res.series, t})
 		}
 	}

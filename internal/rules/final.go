@@ -19,8 +19,12 @@ type finality struct {
 	final times
 	// In doubt, episodes rest on a value that is lost. A rule erases none there, and adds only what continues the stored ones.
 	doubt times
+	// After all points of an input, only the end of an episode that began in those times is in doubt.
+	afterAll times
 	// In unrecorded times, points may have been lost before there was a record. A rule erases no statistic there.
 	unrecorded times
+	// Where those times end and no episode goes on, a stored one that is still open gets its end.
+	closings []int64
 }
 
 // times are ascending spans that do not touch.
@@ -95,13 +99,15 @@ func (res *result) merged(old []chart.Point, before *chart.Point) (all []chart.P
 		if len(points) == 0 || len(old) > 0 && old[0].T <= points[0].T {
 			p, old = old[0], old[1:]
 			isWorkedOut := len(points) > 0 && points[0].T == p.T
-			if res.source.From <= p.T && p.T < res.source.To && !res.final.has(p.T) && !res.doubt.has(p.T) && (isWorkedOut || !res.unrecorded.has(p.T)) {
+			isLastEnd := p.V == 0 && before != nil && before.V == 1 && res.afterAll.has(p.T) && !res.afterAll.has(before.T)
+			if res.source.From <= p.T && p.T < res.source.To && !isLastEnd && !res.final.has(p.T) && !res.doubt.has(p.T) && (isWorkedOut || !res.unrecorded.has(p.T)) {
 				continue
 			}
 		} else {
 			p, points = points[0], points[1:]
 			isTaken, repeats := before != nil && before.T == p.T, before != nil && before.V == p.V
-			if isTaken || res.final.has(p.T) || repeats && res.doubt.has(p.T) {
+			isNeedless := (before == nil || repeats) && slices.Contains(res.closings, p.T)
+			if isTaken || isNeedless || res.final.has(p.T) || repeats && (res.doubt.has(p.T) || res.afterAll.has(p.T)) {
 				continue
 			}
 		}
@@ -120,7 +126,12 @@ func (r *round) findFinal(ctx context.Context, results []result) ([]result, erro
 	for i := range results {
 		jobs[i] = results[i].source
 	}
-	lost, err := r.lostIn(ctx, jobs, widened(hull(jobs), r.readerWindows()))
+	within := widened(hull(jobs), r.readerWindows())
+	if r.Alert != nil { // a final time may end just where they begin
+		within.From = rule.Shift(within.From, -1)
+		within.To = r.lostUpTo(jobs, within)
+	}
+	lost, err := r.lostIn(ctx, jobs, within)
 	if err != nil {
 		return nil, err
 	}
@@ -172,8 +183,11 @@ func (r *round) lostIn(ctx context.Context, jobs []job, within rule.Span) ([]los
 		sources[i], former[i] = r.sourcesOf(j), seriesOf([]job{{j.Span, j.device, formerNames}})
 	}
 	within = r.wholeWindows(within)
-	lost, err := r.group.Lost(ctx, 0, slices.Compact(slices.Concat(slices.Concat(sources, former)...)), within.From, rule.Shift(within.To, r.lasting()))
+	lost, err := r.group.Lost(ctx, 0, slices.Compact(slices.Concat(sources...)), within.From, rule.Shift(within.To, r.lasting()))
 	if err != nil {
+		return nil, err
+	}
+	if err := r.dropRegained(ctx, lost); err != nil {
 		return nil, err
 	}
 	all := make([]loss, len(jobs))
@@ -183,7 +197,9 @@ func (r *round) lostIn(ctx context.Context, jobs []job, within rule.Span) ([]los
 			all[i] = loss{all[i].spans.Union(spans), isHome}
 		}
 		for _, name := range former[i] {
-			all[i].spans = all[i].spans.Union(lost[name].Within(math.MinInt64, r.Changed))
+			if spans := r.group.State.LostAtMost(name).Within(math.MinInt64, r.Changed); len(spans) > 0 {
+				all[i].spans = all[i].spans.Union(retention.Spans{{First: spans[0].First, Last: spans[len(spans)-1].Last}})
+			}
 		}
 	}
 	return all, nil

@@ -73,7 +73,7 @@ func (r *round) sendGiven(ctx context.Context, homes cluster.Homes, given []rule
 	_ = sched.Each(r.Runtime, len(groups), surveyWidth, func(i int) error {
 		req := &handOverRequest{Group: groups[i], Rule: r.Name, Devices: byGroup[groups[i]]}
 		if slices.ContainsFunc(req.Devices, func(g rule.Given) bool { return g.Stored }) { // a rule that begins anew would drop them
-			req.ID, req.Adopt = r.spec.ID, !r.Adopted
+			req.ID, req.Adopt = r.spec.ID, !r.Adopted && r.Alert != nil
 		}
 		_, err := route.Call(ctx, r.Control.Router(), req.Group, handOverMethod, req)
 		isLogged[i] = err == nil
@@ -99,7 +99,7 @@ func (s *Service) serveHandOver(ctx context.Context, req *handOverRequest) (*rpc
 		return nil, cluster.Errorf(cluster.BadRequest, "the devices have moved on")
 	}
 	if req.Adopt {
-		if err := s.adoptResults(ctx, w, req); err != nil {
+		if err := s.adoptEpisodes(ctx, w, req); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -176,4 +177,26 @@ func (r *round) lose(ctx context.Context, lost []retention.Lost) error {
 		return nil
 	}
 	return r.Leaders.Bestow(ctx, state.Bestow{Lost: lost}, nil)
+}
+
+// dropRegained takes out of some lost spans the statistics that the feeding rule left out, and that a restore or a rename has since brought.
+func (r *round) dropRegained(ctx context.Context, lost map[series.Series]retention.Spans) error {
+	if !r.catalog.Load().isFed(r.program) {
+		return nil
+	}
+	var probes []probe
+	for _, name := range slices.SortedFunc(maps.Keys(lost), series.Compare) {
+		for _, span := range lost[name] {
+			if span.First == span.Last && span.First >= r.group.State.KeptFrom(name) {
+				probes = append(probes, probe{name, span.First})
+			}
+		}
+	}
+	points, err := r.nearest(ctx, r.caller, probes, chart.First)
+	for i, p := range points {
+		if at := probes[i]; p != nil && p.T == at.t {
+			lost[at.series] = lost[at.series].Without(at.t, at.t)
+		}
+	}
+	return err
 }

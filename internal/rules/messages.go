@@ -39,7 +39,7 @@ type handOverRequest struct {
 	Rule    string
 	Devices []rule.Given
 	ID      uint64 // as in state.HandOver
-	Adopt   bool   // the rule is not yet Adopted
+	Adopt   bool   // it is an alert, and not yet Adopted
 }
 
 // The rest need cluster.Version8.

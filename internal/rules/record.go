@@ -18,9 +18,11 @@ const recordTries = 4
 
 // result is the points that a series should have in the span of the job that they come from.
 type result struct {
-	series series.Series
-	source job
-	points []chart.Point
+	series   series.Series
+	source   job
+	points   []chart.Point
+	episodes []rule.Span // in which an alert's condition holds, even if too briefly
+	adopts   bool        // see adopt.go
 	finality
 }
 
@@ -97,6 +99,9 @@ func (r *round) recordSome(ctx context.Context, results []result) error {
 	}
 	before, err := r.episodesBefore(ctx, results, all.From)
 	if err != nil {
+		return err
+	}
+	if err := r.adoptStatistics(ctx, results, stored); err != nil {
 		return err
 	}
 	var added, changed []result

@@ -61,7 +61,7 @@ func (r *round) run(ctx context.Context) (err error) {
 		return r.closeAlerts(ctx)
 	}
 	r.handOver(ctx)
-	live, older, history := r.liveStatistics, r.olderStatistics, r.olderStatistics
+	live, older, history := r.liveStatistics, r.olderStatistics, r.historyStatistics
 	if r.Alert != nil {
 		live, older, history = r.liveAlerts, r.changedAlerts, r.olderAlerts
 	}

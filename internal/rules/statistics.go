@@ -35,9 +35,17 @@ func (r *round) liveStatistics(ctx context.Context) error {
 }
 
 func (r *round) olderStatistics(ctx context.Context, batch []job) error {
+	return r.recordStatistics(ctx, batch, false)
+}
+
+func (r *round) recordStatistics(ctx context.Context, batch []job, isHistory bool) error {
 	results, err := r.statistics(ctx, batch)
 	if err != nil {
 		return err
+	}
+	foreign := rule.MarksOf(r.watch.Foreign)
+	for i := range results {
+		results[i].adopts = isHistory && r.spec.IsCurrent() && (!r.Adopted || foreign[results[i].source.device] != nil)
 	}
 	// An earlier definition may have stored shorter windows within those that have yet to end.
 	for i := 0; i < len(results) && r.horizon < r.Changed; i++ {

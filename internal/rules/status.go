@@ -144,6 +144,16 @@ func (s *Service) latestCatalog(ctx context.Context) (*catalog, error) {
 
 // List returns the rules that the caller may know of, each in its worst state in any group.
 func (s *Service) List(ctx context.Context) ([]rule.Status, error) {
+	all, err := s.list(ctx)
+	for i := range all {
+		if c := s.catalog.Load(); all[i].State == rule.OK && c != nil && c.named(all[i].Name).isAdopting() {
+			all[i].State = rule.CatchingUp
+		}
+	}
+	return all, err
+}
+
+func (s *Service) list(ctx context.Context) ([]rule.Status, error) {
 	caller, err := access.From(ctx)
 	if err != nil {
 		return nil, err

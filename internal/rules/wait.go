@@ -73,19 +73,27 @@ func (s *Service) logWaits(ctx context.Context, w home.Watcher, c *catalog) erro
 
 // waitOf returns that of a rule which others feed.
 func waitOf(p *program, c *catalog, unstored []rule.Wait) rule.Wait {
-	unstored = slices.DeleteFunc(slices.Clone(unstored), func(h rule.Wait) bool { return c.named(h.Name) == nil || !c.named(h.Name).feeds(p) })
-	from, devices := int64(math.MaxInt64), map[series.Device]int64{}
-	for _, h := range unstored {
-		from = min(from, h.From)
-		for _, m := range h.Devices {
-			device := movedTo(p.Store.Measurement, m.Device)
-			if earliest, has := devices[device]; !has || m.Span.From < earliest {
-				devices[device] = m.Span.From
+	wait := rule.Wait{Name: p.Name, From: math.MaxInt64, Fed: true}
+	for _, feeder := range c.programs {
+		if !feeder.feeds(p) {
+			continue
+		}
+		from, devices := int64(math.MaxInt64), map[series.Device]int64{}
+		for _, w := range unstored {
+			if w.Name != feeder.Name {
+				continue
+			}
+			from = min(from, w.From)
+			for _, m := range w.Devices {
+				device := movedTo(p.Store.Measurement, m.Device)
+				if earliest, has := devices[device]; !has || m.Span.From < earliest {
+					devices[device] = m.Span.From
+				}
 			}
 		}
+		own := newWait(feeder.Name, from, devices)
+		wait.Feeders, wait.Devices = append(wait.Feeders, rule.Wait{Name: own.Name, From: own.From}), append(wait.Devices, own.Devices...)
 	}
-	wait := newWait(p.Name, from, devices)
-	wait.Fed = true
 	return wait
 }
 

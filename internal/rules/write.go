@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 const (
@@ -60,7 +61,7 @@ func (r *round) insert(ctx context.Context, results []result) (conflicts bool, _
 		var outcomes []batch.Outcome
 		parts := b.SplitBy(r.Control.WriteHomes())
 		err := r.writing(ctx, func(ctx context.Context) (err error) {
-			outcomes, err = r.Writer.Write(ctx, parts)
+			outcomes, err = r.Writer.WriteAs(ctx, state.ResultsWriter, parts)
 			return err
 		})
 		if err == nil {

@@ -33,11 +33,12 @@ mutant rules-handed-end storage/state/watch_regroup.go 'From: g.Holding.Since' '
 mutant rules-final rules/final.go 'res.final = finalTimes(' '_ = finalTimes(' "${model[@]}"
 mutant rules-check-results storage/state/watch.go 's.checkResults(w, r.device, nil)' '_ = r' ./internal/sim/promises -run TestResultsFollowADelete
 mutant rules-check-restored storage/state/watch.go 's.checkRestored(w)' 'clear(w.restored)' ./internal/sim/promises -run TestARestoredStatisticGoes
-mutant rules-chain-hold storage/state/watch_hold.go ', w.wait.from(r.device.key))' ')' "${chain[@]}"
+mutant rules-chain-hold storage/state/watch_hold.go 'cutoff = s.awaitFeeders(w, r, cutoff)' '' "${chain[@]}"
 mutant rules-chain-new storage/state/watch_hold.go 'w.wait.isFed() && w.reads(r)' 'false' ./internal/sim/promises -run TestANewChainTakesHistory
 mutant rules-left-out rules/leftout.go 'return r.lose(ctx, lost)' 'return nil' ./internal/sim/promises -run TestAChainThatComesAfterExpiry
 mutant rules-recall rules/episodes.go 'open[i].From = last.T' '_ = last' ./internal/sim/promises -run TestAnEpisodeKeepsItsEnd
 mutant rules-former-fields rules/final.go 'withText(r.formerFields())' 'withText(nil)' ./internal/sim/promises -run TestEpisodesStayFinalWhen
 mutant rules-other-windows rules/statistics.go 'r.horizon < r.Changed' 'false' ./internal/sim/promises -run TestOtherWindowsTakeThePlace
 mutant rules-version7 storage/state/watch.go '(w.spec.IsCurrent() || s.owns(r.device))' 'true' ./internal/storage/state -run TestAWatchOfVersion7
-mutant rules-adopt rules/handover.go 'if req.Adopt {' 'if false {' ./internal/sim/promises -run TestAnUpgradeKeepsTheStatistics
+mutant rules-adopt rules/statistics.go '!r.Adopted || ' '' ./internal/sim/promises -run TestAnUpgradeKeepsTheStatistics
+mutant rules-foreign storage/state/watch_marks.go 'w.sent.Add(d.key, rule.Including(first, last))' '' ./internal/sim/promises -run TestARuleThatBeginsAnewKeeps

@@ -42,6 +42,8 @@ type Wait struct {
 	Devices []Mark // that wait from an earlier time
 	// Fed says that another rule writes those points. A new series then takes them however old they are.
 	Fed bool
+	// Feeders are the rules that do. What each may write waits from its From.
+	Feeders []Wait
 }
 
 // Failure is spans in which statistics could not be stored for some series of a device. It needs cluster.Version8.
@@ -80,6 +82,8 @@ type Given struct {
 	Holding Holding
 	// Stored says that the spans are those of stored results, and so can wait. It needs cluster.Version8.
 	Stored bool
+	// Foreign says that a client has written those.
+	Foreign bool
 }
 
 // Step is a rule's part of a log entry. Its fields apply in order.
@@ -134,6 +138,8 @@ type Watch struct {
 
 	// These need cluster.Version8. The next Advance adds Unchecked to the backlog, and turns Restored, which is by the device of
 	// the results, into Given.
+	// So it does with Sent, which clients have written. Their sources are Foreign until they have left the backlog.
+	Sent, Foreign                []Mark    `msg:",omitempty"`
 	Unchecked, Restored, LeftOut []Mark    `msg:",omitempty"`
 	Wait                         *Wait     `msg:",omitempty"`
 	WaitVersion                  uint64    `msg:",omitempty"` // of the rules that it followed from

@@ -212,6 +212,12 @@ func (r *rig) deleteSurely(d chart.Deletion) {
 	r.Await(recoveryLimit, func() error { _, err := r.deleteVia(r.Any(), d); return err })
 }
 
+// besideCutoff leaves out the empty hour that the cut-off is in. A delete that races it takes the time that it passes for lost.
+func (m *chains) besideCutoff(first, end int64) []rule.Span {
+	parts := []rule.Span{{From: first, To: min(end, m.rawCutoff-anHour+1)}, {From: max(first, m.rawCutoff), To: end}}
+	return slices.DeleteFunc(parts, rule.Span.Empty)
+}
+
 func (m *chains) changePoints(r *rig) {
 	w := r.World
 	for range 1 + w.Rand.IntN(3) {
@@ -226,7 +232,9 @@ func (m *chains) changePoints(r *rig) {
 			first, end = modelHour(0), modelHour(modelHours)
 		}
 		raw, _, _, _ := c.names()
-		r.deleteSurely(chart.Deletion{Exact: []series.Series{raw}, Start: first, End: end})
+		for _, part := range m.besideCutoff(first, end) {
+			r.deleteSurely(chart.Deletion{Exact: []series.Series{raw}, Start: part.From, End: part.To})
+		}
 		maps.DeleteFunc(c.raw.points, func(t int64, _ float64) bool { return first <= t && t < end })
 	}
 	m.follow()

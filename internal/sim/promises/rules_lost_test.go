@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -177,7 +179,9 @@ func TestAnUpgradeKeepsTheStatisticsThatHaveNoPoints(t *testing.T) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, old, func(r *rig) {
 			r.putHours(7, 12)
+			r.put("b", 0, modelHour(0), 0, 1)
 			r.applyRules(chainRules)
+			r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
 			var b batch.Builder
 			for turbine := range 2 {
 				b.AddColumn(plant("short", turbine), "a_sum", []int64{modelHour(0), modelHour(3)}, []float64{3, 3}, 0)
@@ -233,5 +237,95 @@ func TestALoneStandbyExpiresHeldPointsAfterItsPromotion(t *testing.T) {
 			r.Await(3*time.Minute, r.hasPoints("a", nil))
 			r.Must(r.hasPoints("a_sum", sumsAt(shortWindow, 0, 3))())
 		})
+	})
+}
+
+func TestAChangedAlertLeavesNoEpisodeOpen(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.put("a", 0, modelHour(0), time.Hour, 6, 6, 6, 6, 0)
+		r.applyRules(hotRule)
+		whole := map[int64]float64{modelHour(0): 1, modelHour(4): 0}
+		r.settlesAt("hot", whole)
+		r.keepFromHour(2)
+		for _, limit := range []string{"7", "8"} {
+			r.applyRules(strings.Replace(hotRule, "5", limit, 1))
+			r.Sleep(30 * time.Second)
+			all, err := r.timelines("hot")
+			r.Must(err)
+			for _, points := range all {
+				if end := between(points, modelHour(1)+1, modelHour(2)); len(all) != 1 || len(points) != 2 || points[modelHour(0)] != 1 || !slices.Equal(slices.Collect(maps.Values(end)), []float64{0}) {
+					r.World.Failf("the episodes are %v", all)
+				}
+			}
+		}
+		r.applyRules(hotRule)
+		r.settlesAt("hot", whole)
+	})
+}
+
+// P0 has later points of its own, and P1 has none.
+func TestARuleThatBeginsAnewKeepsTheStatisticsThatOthersSent(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.putHours(1, 2)
+		r.applyRules(hourlyRule)
+		r.settlesAt("a_sum", sumsAt(anHour, 1, 2))
+		var b batch.Builder
+		for turbine := range 2 {
+			b.AddColumn(plant("hourly", turbine), "a_sum", []int64{modelHour(0)}, []float64{1}, 0)
+		}
+		r.Must(r.writeBuilt(&b))
+		for _, functions := range []string{"[sum, max]", "[sum, min]"} {
+			r.applyRules(strings.Replace(hourlyRule, "[sum]", functions, 1))
+			r.settlesAt(sumsOf(0), sumsAt(anHour, 0, 2))
+			r.Must(r.hasPoints(sumsOf(1), sumsAt(anHour, 0, 1))())
+		}
+	})
+}
+
+func TestAChainWaitsForNoSeriesThatFails(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.putHours(0, 36)
+		r.put(strings.Repeat("x", series.MaxNameBytes), 0, modelHour(0), 0, 1)
+		r.applyRules(chainRules)
+		r.keepChainFromHour(30)
+		r.Await(3*time.Minute, r.hasPoints("a_sum", sumsAt(shortWindow, 30, 36)))
+		r.Must(r.hasPoints("a_sum_sum", sumsAt(longWindow, 0, 36))())
+	})
+}
+
+func TestAChainWaitsOnlyWhereAStoppedRuleWouldWrite(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.putHours(0, 36)
+		r.applyRules(chainRules)
+		r.applyRulesAs(access.Grant{Name: "gone", Admin: true, Expires: sim.Epoch},
+			`rules: [{name: own, store: {series: '{_measurement="other",turbine="P9"}', every: 3h, functions: [max], into: short}}]`)
+		r.keepChainFromHour(30)
+		r.Await(3*time.Minute, r.hasPoints("a_sum", sumsAt(shortWindow, 30, 36)))
+	})
+}
+
+func TestAChainFollowsAgainOnceItsLeftOutStatisticsAreRestored(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.putHours(0, 12)
+		r.applyRules(chainRules)
+		r.keepFromHour(2)
+		r.Await(3*time.Minute, r.hasPoints("a", sumsAt(anHour, 2, 12)))
+		r.expect(true, backups.Request{Action: backups.Create})
+		r.deleteAll(chart.Deletion{Selectors: []string{`{turbine="P0"}`}})
+		r.settlesAt("a_sum", nil)
+		r.expect(true, backups.Request{Action: backups.Restore, Selectors: []string{`{turbine="P0"}`}})
+		r.deleteAll(chart.Deletion{Selectors: []string{"a"}, Start: modelHour(11), End: modelHour(12)})
+		r.settlesAt("a_sum_sum", map[int64]float64{modelHour(0): 11})
+	})
+}
+
+func TestDeletingASeriesLeavesOnlyItsFinalEpisodes(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.put("a", 0, modelHour(0), time.Hour, 9, 9, 0, 9, 0)
+		r.applyRules(hotRule)
+		r.settlesAt("hot", map[int64]float64{modelHour(0): 1, modelHour(2): 0, modelHour(3): 1, modelHour(4): 0})
+		r.keepFromHour(2)
+		r.deleteAll(chart.Deletion{Selectors: []string{"a"}})
+		r.settlesAt("hot", map[int64]float64{modelHour(0): 1, modelHour(2): 0})
 	})
 }

@@ -43,6 +43,7 @@ type watch struct {
 	holdings              map[string]rule.Holding
 	ended                 map[string]rule.Span
 	given                 []rule.Given // replace it rather than change it
+	sent, foreign         rule.Marks
 	unchecked, restored   rule.Marks
 	leftOut               rule.Marks
 	wait                  wait
@@ -58,6 +59,7 @@ func newWatch(stored *rule.Watch) *watch {
 		spec: stored.Spec, round: stored.Round, due: stored.Due, horizon: stored.Horizon, reached: stored.Reached, given: stored.Given,
 		fresh: rule.MarksOf(stored.Fresh), taken: rule.MarksOf(stored.Taken), backlog: rule.MarksOf(stored.Backlog),
 		holdings: map[string]rule.Holding{}, ended: map[string]rule.Span{},
+		sent: rule.MarksOf(stored.Sent), foreign: rule.MarksOf(stored.Foreign),
 		unchecked: rule.MarksOf(stored.Unchecked), restored: rule.MarksOf(stored.Restored), leftOut: rule.MarksOf(stored.LeftOut),
 		wait: newWait(stored.Wait, stored.WaitVersion), failed: newFailures(stored.Failed, stored.LapsedBefore),
 	}
@@ -80,6 +82,7 @@ func (w *watch) stored() rule.Watch {
 	return rule.Watch{
 		Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon, Reached: w.reached, Given: w.given,
 		Fresh: w.fresh.List(), Taken: w.taken.List(), Backlog: w.backlog.List(), Holdings: w.listHoldings(), Ended: w.listEnded(),
+		Sent: w.sent.List(), Foreign: w.foreign.List(),
 		Unchecked: w.unchecked.List(), Restored: w.restored.List(), LeftOut: w.leftOut.List(), Wait: w.wait.Wait, WaitVersion: w.wait.version,
 		Failed: w.failed.list(), LapsedBefore: w.failed.lapsedBefore,
 	}
@@ -279,6 +282,7 @@ func (w *watch) release(devices []string) {
 }
 
 func (s *State) advance(w *watch, a *rule.Advance) {
+	s.checkSent(w)
 	switch {
 	case w.round == 0:
 		w.due = a.Horizon

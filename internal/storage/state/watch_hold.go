@@ -83,9 +83,30 @@ func (s *State) heldBack(r *record, cutoff int64) int64 {
 	for _, w := range s.watches.all {
 		if w.spec.Every > 0 && cutoff > r.keepFrom {
 			cutoff = w.keeps(r, min(w.due, w.earliestMark(r.device.key), w.failed.from(r), w.wait.from(r.device.key)), cutoff)
+			cutoff = s.awaitFeeders(w, r, cutoff)
 		}
 	}
 	return cutoff
+}
+
+// awaitFeeders lowers a cut-off for the rules that are still to write a series which another reads.
+func (s *State) awaitFeeders(w *watch, r *record, cutoff int64) int64 {
+	for i := 0; w.wait.isFed() && i < len(w.wait.Feeders); i++ {
+		fed := &w.wait.Feeders[i]
+		if lower := w.keeps(r, fed.From, cutoff); lower < cutoff && s.watches.named(fed.Name).mayWrite(r) {
+			cutoff = lower
+		}
+	}
+	return cutoff
+}
+
+// mayWrite reports whether a series may be a statistic of the rule, which is nil if it is unknown.
+func (w *watch) mayWrite(r *record) bool {
+	if w == nil || !w.spec.IsCurrent() {
+		return true
+	}
+	source, isOf := w.spec.Writes.SourceOf(r.device.key)
+	return isOf && slices.ContainsFunc(w.spec.Writes.FieldsOf(r.name), func(field string) bool { return w.readsName(field, source) })
 }
 
 // keeps lowers a cut-off to the start of some time's window, if the rule reads the series.
@@ -117,6 +138,7 @@ func (s *State) WaitsForStatistics(name series.Series, before int64) bool {
 }
 
 // unstored returns from when a rule has yet to store statistics: on all devices, and on those that are further behind.
+// It leaves out the series that have failed, as the next rule of a chain would wait on all the others of their devices.
 func (w *watch) unstored() (from int64, devices map[series.Device]int64) {
 	from, devices = w.due, map[series.Device]int64{}
 	note := func(device series.Device, spans []rule.Span) {
@@ -129,14 +151,14 @@ func (w *watch) unstored() (from int64, devices map[series.Device]int64) {
 			note(device, spans)
 		}
 	}
-	for device, spans := range w.failed.eachHeld {
-		note(device, spans)
-	}
 	for _, g := range w.given {
 		note(g.Device, g.Spans)
 	}
 	if w.wait.isFed() {
 		from = min(from, w.wait.From)
+		for _, fed := range w.wait.Feeders {
+			from = min(from, fed.From)
+		}
 		for device, spans := range w.wait.devices {
 			note(device, spans)
 		}
@@ -177,6 +199,11 @@ func (ws *watches) unstoredFrom() int64 {
 		earliest = min(earliest, from)
 		for _, from := range devices {
 			earliest = min(earliest, from)
+		}
+		for _, spans := range w.failed.eachHeld {
+			if len(spans) > 0 {
+				earliest = min(earliest, w.startOf(spans[0].From))
+			}
 		}
 	}
 	return earliest

@@ -27,13 +27,17 @@ func (s *State) mark(d *device, first, last int64) {
 
 // markerOf returns how a writer's points are marked. Any results that a restore brings are of the points as its backup had them.
 func (s *State) markerOf(by Writer) func(d *device, first, last int64) {
-	if by.Epoch == 0 {
+	if by == ResultsWriter {
 		return s.mark
 	}
 	return func(d *device, first, last int64) {
 		s.mark(d, first, last)
 		for _, w := range s.watches.all {
-			if w.round != 0 && w.mayWriteTo(d) {
+			switch {
+			case w.round == 0 || by.Epoch == 0 && w.spec.Every == 0 || !w.mayWriteTo(d):
+			case by.Epoch == 0:
+				w.sent.Add(d.key, rule.Including(first, last))
+			default:
 				w.restored.Add(d.key, rule.Including(first, last))
 			}
 		}
@@ -112,11 +116,13 @@ func (s *State) markErasure(r *record, first, last int64) {
 		if erased.Empty() || !w.reads(r) {
 			continue
 		}
-		from := int64(math.MinInt64)
+		within := rule.Span{From: math.MinInt64, To: w.horizon}
 		if !w.spec.IsCurrent() {
-			from = s.intactFrom(r, w.spec.Every)
+			within.From = s.intactFrom(r, w.spec.Every)
+		} else if w.round == 0 {
+			within.To = w.reached
 		}
-		w.fresh.Add(r.device.key, erased.Meet(rule.Span{From: from, To: w.horizon}))
+		w.fresh.Add(r.device.key, erased.Meet(within))
 	}
 	if first < r.keepFrom && s.maySpare(r) {
 		s.noteUntold(r)
@@ -148,8 +154,8 @@ func (s *State) addHistory(w *watch, d *device, horizon int64) {
 		if w.spec.Every == 0 && !all.Empty() {
 			all.To = horizon
 		}
-		if w.spec.IsCurrent() && w.spec.Every > 0 {
-			for _, lost := range s.lostAtMost(r) { // the rule may have left out its last window
+		if w.spec.IsCurrent() && (w.spec.Every > 0 || !all.Empty()) {
+			for _, lost := range s.lostAtMost(r) { // the rule may have left out its last window, or left an episode open
 				all = all.Join(rule.Including(lost.Last, lost.Last))
 			}
 		}
@@ -166,11 +172,21 @@ func (s *State) succeed(w, former *watch) {
 	if w.spec.Silence {
 		return
 	}
-	for _, marks := range former.allMarks() {
+	w.sent, w.foreign = former.sent, former.foreign
+	for _, g := range former.given {
+		if g.Foreign {
+			w.given = append(w.given, g)
+		}
+	}
+	for i, marks := range former.allMarks() {
+		into := w.backlog
+		if isChange := i < 2; isChange && w.spec.Every > 0 { // fresh or taken
+			into = w.fresh
+		}
 		for _, m := range marks.List() {
 			if d := s.index.devices[m.Device]; d != nil && w.readsFrom(d) {
 				m.Span.From = former.startOf(m.Span.From)
-				w.backlog.Add(m.Device, m.Span)
+				into.Add(m.Device, m.Span)
 			}
 		}
 	}

@@ -28,7 +28,7 @@ func (s *State) Watches() (all []WatchSummary) {
 		sum := WatchSummary{
 			Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon,
 			Fresh: len(w.fresh), Taken: len(w.taken), Backlog: len(w.backlog) + len(w.unchecked),
-			Ended: len(w.ended), Given: len(w.given) + len(w.restored), Failed: len(w.failed.spans),
+			Ended: len(w.ended), Given: len(w.given) + len(w.restored) + len(w.sent), Failed: len(w.failed.spans),
 		}
 		for _, spans := range w.leftOut {
 			for _, span := range spans {
@@ -113,6 +113,16 @@ func (s *State) WatchedNames(name string, key series.Device) []string {
 	defer s.mu.RUnlock()
 	if w, d := s.watches.named(name), s.index.devices[key]; w != nil && d != nil {
 		return w.namesOn(d)
+	}
+	return nil
+}
+
+// Changes returns the marks of a device's changed points that a rule has yet to follow.
+func (s *State) Changes(name string, key series.Device) []rule.Span {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if w := s.watches.named(name); w != nil {
+		return slices.Concat(w.fresh[key], w.taken[key])
 	}
 	return nil
 }
