@@ -80,7 +80,7 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 	s.receipts.add(&Receipt{ID: e.ID, Index: s.Applied})
 	s.typeFiles(e.Files, e.Integers, false)
 	s.addPoints(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide
-	s.markFiles(e.Files, ResultsWriter) // which it may be
+	s.markFiles(e.Files, ResultsWriter)                               // which it may be
 	return &Result{}
 }
 
