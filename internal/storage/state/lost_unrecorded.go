@@ -96,6 +96,9 @@ func (e *KeepLosses) apply(s *State, _ []byte) *Result {
 	s.losses.unnamed = s.unnamedUnrecorded(formerCutoff)
 	for r := range s.eachSeries {
 		if lost := s.lostUnrecorded(r, formerCutoff); !lost.Empty() {
+			if s.SparesSince == 0 && !series.IsStale(r.name) { // any point that has expired has left no value, and ends the older ones
+				lost = lost.With(retention.Before(r.keepFrom))
+			}
 			s.losses.add(r.id, lossOf(0, lost))
 		}
 		s.reopen(r) // a rename may have left the purge time past the cut-off, and no write must land behind it

@@ -181,6 +181,7 @@ func (e *Spare) apply(s *State, _ []byte) *Result {
 			found.Lost = s.storedBounds(r, s.purgeFrom(r), found.Before-1)
 		}
 		s.setLost(r, united(s.lostNow(r), found.Lost))
+		s.noteStoredAgain(r, found.Value)
 		s.doubtValues(r)
 		freed.add(r, s.purgeFrom(r), found.Before)
 		s.setSparing(r, found.Value, found.Before)

@@ -41,6 +41,7 @@ func (s *State) bringForward(r *record) {
 	switch own := s.sparings.now(r.id); {
 	case own.Value.Has && own.Value.T < r.keepFrom:
 	case !own.Value.Has || s.mayStoreNow(r, own.Value.T, own.Value.T):
+		s.noteStoredAgain(r, waiting)
 		s.setSparing(r, waiting, own.PurgeFrom)
 	default:
 		return

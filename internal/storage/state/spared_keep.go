@@ -108,11 +108,14 @@ func (s *State) endOlderValuesOf(field series.Series) {
 	if end, ends := s.lastGone(field, kinds); ends && slices.ContainsFunc(kinds, func(r *record) bool { return s.mayHoldPast(r, end) }) {
 		wanted = retention.Value{Has: true, T: end, V: standIn}
 	}
-	if wanted = s.endInKeptTime(field, kinds, wanted); !wanted.Has && s.index.find(field.Stale()) == nil {
+	if wanted = s.endStoredValue(kinds, s.endInKeptTime(field, kinds, wanted)); !wanted.Has && s.index.find(field.Stale()) == nil {
 		return
 	}
 	markers := s.define(field.Stale())
 	if own := s.sparings.now(markers.id); wanted.Outlasts(own.Value) || isStandIn(markers, own.Value) && wanted != own.Value {
+		if !isStandIn(markers, own.Value) && wanted.T > markers.keepFrom {
+			s.dropEndedBy(own.Value, kinds)
+		}
 		if s.setSparing(markers, wanted, own.PurgeFrom); wanted.Has {
 			s.awaitReturn(wanted.T)
 		}
@@ -158,6 +161,9 @@ func (s *State) firstEnder(r *record, valueAt int64) (first int64, has bool) {
 			continue
 		}
 		between := undeleted.Within(valueAt+1, last-1)
+		if series.EndsAtSameTime(r.series(), name) && undeleted.Meets(valueAt, valueAt) && (other == nil || !s.mayStoreNow(other, max(valueAt, other.keepFrom), valueAt)) {
+			between = between.Union(retention.Spans{{First: valueAt + 1, Last: valueAt + 1}}) // a marker ends no text of its own time
+		}
 		if len(between) == 0 || has && first <= between[0].First {
 			continue
 		}

@@ -1,0 +1,137 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// bring bestows a series' lost points, of which the last leaves its value.
+func (x *expiring) bring(of series.Series, first, last int64) {
+	value := valueAtTime(last)
+	if series.IsStale(of.Name) {
+		value.V = 0
+	}
+	x.apply(&Bestow{
+		Checked: x.s.Applied, Values: []retention.Spared{{Series: of, Value: value}},
+		Lost: []retention.Lost{retention.Lost{Series: of}.With(retention.Spans{{First: first, Last: last}})},
+	})
+}
+
+func markerAt(t int64) retention.Value { return retention.Value{Has: true, T: t, V: standIn} }
+
+func TestLostPointsInTheKeptTimeEndAStoredValue(t *testing.T) {
+	for _, storedFirst := range []bool{true, false} {
+		x, mode := newExpiring(t, true), fieldOf("mode")
+		if storedFirst {
+			x.write(mode, false, 10)
+		}
+		if x.bring(mode, 20, 90); !storedFirst {
+			x.wantLogged(mode.Stale(), retention.Value{})
+			x.write(mode, false, 10)
+		}
+		x.wantLogged(mode.Stale(), markerAt(20))
+		x.erase(mode, 80, 95)
+		x.wantLogged(mode.Stale(), markerAt(20))
+		x.write(mode, false, 20, 50, 79)
+		x.wantLogged(mode.Stale(), retention.Value{})
+	}
+}
+
+func TestAMarkerInsideALostSpanGoesWhenLaterPointsAreBack(t *testing.T) {
+	x, power := newExpiring(t, true), fieldOf("power")
+	x.bring(power.Text(), 10, 90)
+	x.bring(power, 50, 50)
+	x.wantLogged(power.Stale(), markerAt(51))
+	x.write(power.Text(), false, 60)
+	x.wantLogged(power.Stale(), retention.Value{})
+}
+
+func TestALostNumberInTheKeptTimeEndsATextOfItsOwnTime(t *testing.T) {
+	x, power := newExpiring(t, true), fieldOf("power")
+	x.bring(power, 10, 10)
+	x.bring(power, 50, 50)
+	x.bring(power.Text(), 10, 10)
+	x.wantLogged(power.Stale(), markerAt(11))
+}
+
+func TestAPointThatIsStoredAgainLeavesAWrittenMarkerInPlace(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.bring(mode.Stale(), 20, 20)
+	x.bring(mode, 50, 50)
+	x.write(mode, false, 10, 50)
+	x.keepFrom(30)
+	x.spare(mode, 10)
+	x.wantLogged(mode, valueAtTime(10))
+	x.wantLogged(mode.Stale(), retention.Value{Has: true, T: 20})
+}
+
+func TestAValueGoesWithTheWrittenMarkerThatEndedIt(t *testing.T) {
+	x, power := newExpiring(t, true), fieldOf("power")
+	x.keepFrom(30)
+	x.bring(power, 10, 10)
+	x.bring(power.Stale(), 20, 20)
+	x.apply(&Bestow{Checked: x.s.Applied, Lost: []retention.Lost{retention.Lost{Series: power.Text()}.With(retention.Spans{pointAtTime(50)})}})
+	x.wantLogged(power.Stale(), markerAt(50))
+	x.wantLogged(power, retention.Value{})
+}
+
+// expireUnspared lets two points of mode go as a release did that spared nothing.
+func expireUnspared(t *testing.T) (*expiring, series.Series) {
+	x, mode := newExpiring(t, false), fieldOf("mode")
+	x.write(mode, false, 10, 50)
+	x.apply(&Retain{Rules: []Rule{{KeepFrom: 100, KeepNanos: 1}}, Noted: true})
+	return x, mode
+}
+
+func TestPointsThatExpiredUnsparedEndARestoredValue(t *testing.T) {
+	x, mode := expireUnspared(t)
+	x.apply(&KeepLosses{})
+	x.keepFrom(100)
+	x.wantLogged(mode.Stale(), retention.Value{})
+	x.write(mode, true, 10)
+	x.wantLogged(mode.Stale(), markerAt(99))
+	x.erase(mode, math.MinInt64, math.MaxInt64)
+	x.write(mode, true, 10)
+	x.wantLogged(mode, valueAtTime(10))
+	x.wantLogged(mode.Stale(), retention.Value{})
+}
+
+func TestUnsparedPointsEndARestoredValueAfterTheirTraceHasGone(t *testing.T) {
+	for name, past := range map[string]func(*expiring){
+		"sparing began first": func(x *expiring) { x.keepFrom(100) },
+		"the series left the index": func(x *expiring) {
+			x.erase(fieldOf("mode"), 0, 99) // from the head, as a seal would take them
+			x.forget()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, mode := expireUnspared(t)
+			past(x)
+			x.apply(&KeepLosses{})
+			x.keepFrom(100)
+			x.write(mode, true, 10)
+			var shown error
+			if x.s.index.find(mode.Stale()) == nil && x.s.sparings.now(x.s.index.find(mode).id).Value.Has {
+				shown = fmt.Errorf("the value of time %d holds", x.s.sparings.now(x.s.index.find(mode).id).Value.T)
+			}
+			knownbug.Expect(t, "restore_after_upgrade_brings_older_value", shown, "the value of time 10 holds")
+		})
+	}
+}
+
+func TestEachLostSpanEndsTheStoredValueBeforeIt(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.write(mode, false, 10, 50)
+	x.bring(mode, 20, 30)
+	x.bring(mode, 60, 90)
+	var shown error
+	if marker := x.s.sparings.now(x.s.index.find(mode.Stale()).id).Value; !marker.Within(11, 20) {
+		shown = fmt.Errorf("the only marker is at %d", marker.T)
+	}
+	knownbug.Expect(t, "rename_to_longer_retention_keeps_ended_value", shown, "the only marker is at 60")
+}
