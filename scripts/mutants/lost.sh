@@ -13,3 +13,5 @@ mutant lost-unpurge storage/state/spared_keep.go 'from < before {' 'from < befor
 mutant lost-unspared storage/state/transfer_read.go 'if now.Index <= since {' 'if true {' ./internal/storage/state -run AMoveLearns
 mutant lost-reloaded storage/home/spared.go 'search.found.Has {' 'false {' ./internal/sim/promises -run ALongerRuleSpares
 mutant lost-renaming storage/home/expire.go 'return len(t.Renames) > 0' 'return false' ./internal/sim/promises -run ADeadDeviceKeeps
+mutant lost-ends-stored storage/state/spared_kept_time.go 's.awaitReturn(last)' '_ = last' ./internal/storage/state -run InTheKeptTimeEndAStored
+mutant lost-keeps-written storage/state/spared.go 's.noteStoredAgain(r, found.Value)' '' ./internal/storage/state -run LeavesAWrittenMarker
