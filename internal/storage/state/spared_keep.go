@@ -161,7 +161,7 @@ func (s *State) firstEnder(r *record, valueAt int64) (first int64, has bool) {
 			continue
 		}
 		between := undeleted.Within(valueAt+1, last-1)
-		if series.EndsAtSameTime(r.series(), name) && undeleted.Meets(valueAt, valueAt) && (other == nil || !s.mayStoreNow(other, max(valueAt, other.keepFrom), valueAt)) {
+		if series.EndsAtSameTime(r.series(), name) && undeleted.Meets(valueAt, valueAt) && !s.hasAgain(other, valueAt) {
 			between = between.Union(retention.Spans{{First: valueAt + 1, Last: valueAt + 1}}) // a marker ends no text of its own time
 		}
 		if len(between) == 0 || has && first <= between[0].First {
@@ -178,7 +178,8 @@ func (s *State) firstEnder(r *record, valueAt int64) (first int64, has bool) {
 func (s *State) lastGone(field series.Series, kinds []*record) (end int64, ends bool) {
 	text := s.index.find(field.Text())
 	see := func(name series.Series, last int64) {
-		if name == field && text != nil && last < math.MaxInt64 && (s.sparings.now(text.id).Value.Within(last, last) || s.mayStoreNow(text, max(last, s.purgeFrom(text)), last)) {
+		if name == field && text != nil && last < math.MaxInt64 && !s.hasAgain(s.index.find(field), last) &&
+			(s.sparings.now(text.id).Value.Within(last, last) || s.mayStoreNow(text, max(last, s.purgeFrom(text)), last)) {
 			last++ // a number also ends a text of its own time, and a marker does not
 		}
 		if !ends || last > end {

@@ -83,6 +83,11 @@ func (s *State) isBack(r *record, span retention.Span) bool {
 	})
 }
 
+// hasAgain is isBack for one lost point, of a series that may be nil.
+func (s *State) hasAgain(r *record, t int64) bool {
+	return r != nil && (s.sparings.now(r.id).Value.Within(t, t) || t >= s.purgeFrom(r) && s.isBack(r, retention.Span{First: t, Last: t}))
+}
+
 // noteStoredAgain comes before a series spares an earlier value, because the point of its logged one is back.
 func (s *State) noteStoredAgain(r *record, earlier retention.Value) {
 	own, lost := s.sparings.now(r.id).Value, s.lostNow(r)

@@ -57,6 +57,9 @@ func TestALostNumberInTheKeptTimeEndsATextOfItsOwnTime(t *testing.T) {
 	x.bring(power, 50, 50)
 	x.bring(power.Text(), 10, 10)
 	x.wantLogged(power.Stale(), markerAt(11))
+	x.write(power, false, 10)
+	x.erase(power, 50, 50)
+	x.wantLogged(power.Stale(), markerAt(10))
 }
 
 func TestAPointThatIsStoredAgainLeavesAWrittenMarkerInPlace(t *testing.T) {
