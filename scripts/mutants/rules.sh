@@ -42,3 +42,4 @@ mutant rules-other-windows rules/statistics.go 'r.horizon < r.Changed' 'false' .
 mutant rules-version7 storage/state/watch.go '(w.spec.IsCurrent() || s.owns(r.device))' 'true' ./internal/storage/state -run TestAWatchOfVersion7
 mutant rules-adopt rules/statistics.go '!r.Adopted || ' '' ./internal/sim/promises -run TestAnUpgradeKeepsTheStatistics
 mutant rules-foreign storage/state/watch_marks.go 'w.sent.Add(d.key, rule.Including(first, last))' '' ./internal/sim/promises -run TestARuleThatBeginsAnewKeeps
+mutant rules-chain-device storage/state/watch_hold.go ', w.wait.from(r.device.key))' ')' "${chain[@]}"

@@ -69,19 +69,25 @@ func TestAChainThatComesAfterExpiryStoresNoPartialWindow(t *testing.T) {
 
 // The first rule has stopped, so its statistics come long after their own retention was set.
 func TestStatisticsWaitForTheNextRuleOfTheirChain(t *testing.T) {
-	withRulesOnThree(t, func(r *rig) {
-		r.putHours(24, 36)
-		r.applyRules(chainRules)
-		r.settlesAt("a_sum_sum", sumsAt(longWindow, 24, 36))
-		first, _, _ := strings.Cut(chainRules, "  - {name: long")
-		r.applyRulesAs(access.Grant{Name: "gone", Admin: true, Expires: sim.Epoch}, first)
-		r.Sleep(5 * time.Second)
-		r.putHours(0, 24)
-		r.keepChainFromHour(30)
-		r.Sleep(20 * time.Second)
-		r.applyRules(chainRules)
-		r.settlesAt("a_sum_sum", sumsAt(longWindow, 0, 36))
-		r.Await(3*time.Minute, r.hasPoints("a_sum", sumsAt(shortWindow, 30, 36)))
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.putHours(24, 36)
+			r.applyRules(chainRules)
+			r.settlesAt("a_sum_sum", sumsAt(longWindow, 24, 36))
+			first, _, _ := strings.Cut(chainRules, "  - {name: long")
+			if seed%2 == 0 { // it has then yet to begin, and has no marks
+				first = strings.Replace(first, "[sum]", "[sum, max]", 1)
+			}
+			r.applyRulesAs(access.Grant{Name: "gone", Admin: true, Expires: sim.Epoch}, first)
+			r.Sleep(5 * time.Second)
+			r.putHours(0, 24)
+			r.keepChainFromHour(30)
+			r.Sleep(20 * time.Second)
+			r.applyRules(chainRules)
+			r.settlesAt("a_sum_sum", sumsAt(longWindow, 0, 36))
+			r.Await(3*time.Minute, r.hasPoints("a_sum", sumsAt(shortWindow, 30, 36)))
+		})
 	})
 }
 
