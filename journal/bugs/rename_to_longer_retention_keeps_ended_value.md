@@ -13,6 +13,7 @@ And a lost point that was stored again still got a marker, which took the place 
 
 **Fix.** The field spares a marker at the start of the latest lost span that follows a stored point. Any write up to the end of such spans has the field looked at again, which costs a few look-ups for each of its columns.
 A single lost point leaves the undeleted spans when its value gives way to an earlier one. If a written marker must still make room, the logged values that it had ended go with it.
+The tester's model then showed that a delete skipped a device with only lost points in its range, which so went on ending values. It now visits those too.
 
 **Still open.** A field spares one marker, and a stored value cannot be dropped as a spared one can. So it holds across lost points of the kept time if the field needs its marker elsewhere, or has spared a written one.
 So does one that is stored inside a lost span, whose points' times are not kept, or a text at the very time of a lost number. None of this reaches past the last lost point.

@@ -15,3 +15,4 @@ mutant lost-reloaded storage/home/spared.go 'search.found.Has {' 'false {' ./int
 mutant lost-renaming storage/home/expire.go 'return len(t.Renames) > 0' 'return false' ./internal/sim/promises -run ADeadDeviceKeeps
 mutant lost-ends-stored storage/state/spared_kept_time.go 's.awaitReturn(last)' '_ = last' ./internal/storage/state -run InTheKeptTimeEndAStored
 mutant lost-keeps-written storage/state/spared.go 's.noteStoredAgain(r, found.Value)' '' ./internal/storage/state -run LeavesAWrittenMarker
+mutant lost-deleted storage/state/deleteplan.go 'rd.choosingLost = true' '' ./internal/storage/state -run OnlyLostPointsInItsRange

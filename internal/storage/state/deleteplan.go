@@ -6,11 +6,12 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// Devices returns, in order, the devices from a key on that may have points of the target.
+// Devices returns, in order, the devices from a key on that may have points of the target, or have lost some that no delete has named.
 func (s *State) Devices(target *Target, from series.Device, pause Pause) ([]series.Device, error) {
 	s.mu.RLock()
 	rd := s.newReading(s.Applied, &Selection{Selectors: target.Selectors, Exact: target.Exact, First: target.First, Last: target.Last, Pause: pause})
 	rd.sel.Spared = true
+	rd.choosingLost = true
 	rd.sel.Generation = AnyGeneration // devices count where they were, until their round is settled
 	records, err := rd.choose()
 	s.mu.RUnlock() // a record's name never changes

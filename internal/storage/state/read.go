@@ -203,6 +203,7 @@ type reading struct {
 	sure       map[*record]bool // series of which a manifest has shown a point in the span
 
 	choosingSpared bool
+	choosingLost   bool // see hasLogged
 
 	tried int   // series and devices, by selectors
 	err   error // why a pause ended the read

@@ -83,6 +83,17 @@ func TestAValueGoesWithTheWrittenMarkerThatEndedIt(t *testing.T) {
 	x.wantLogged(power, retention.Value{})
 }
 
+func TestADeleteVisitsADeviceThatHasOnlyLostPointsInItsRange(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.bring(mode, 20, 90)
+	for first, want := range map[int64]int{0: 0, 30: 1} {
+		devices, err := x.s.Devices(&Target{Exact: []series.Series{mode}, First: first, Last: first + 10}, "", nil)
+		if err != nil || len(devices) != want {
+			t.Errorf("from %d it visits %q, want %d: %v", first, devices, want, err)
+		}
+	}
+}
+
 // expireUnspared lets two points of mode go as a release did that spared nothing.
 func expireUnspared(t *testing.T) (*expiring, series.Series) {
 	x, mode := newExpiring(t, false), fieldOf("mode")

@@ -46,9 +46,11 @@ func (rd *reading) earliest(r *record) int64 {
 	}
 }
 
-// hasLogged reports whether the read wants spared values, and the series has a logged one in the span.
+// hasLogged reports whether the read wants spared values, and the series has a logged one in the span. For a delete, an
+// undeleted lost span counts too, as that would go on ending earlier values.
 func (rd *reading) hasLogged(r *record) bool {
-	return rd.sel.Spared && rd.s.sparings.at(r.id, rd.index).Value.Within(rd.sel.First, rd.sel.Last)
+	return rd.sel.Spared && rd.s.sparings.at(r.id, rd.index).Value.Within(rd.sel.First, rd.sel.Last) ||
+		rd.choosingLost && rd.s.losses.at(r.id, rd.index).undeleted.Meets(rd.sel.First, rd.sel.Last)
 }
 
 // expiredOf returns nil if the series surely has no spared value in the span, or if that is not the last point that is wanted.
