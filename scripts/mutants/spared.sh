@@ -6,7 +6,7 @@ mutant spared-no-point sampling/derive/spared.go 'found && !s.hasPointAt(t)' 'fo
 mutant spared-purge storage/state/merge.go 's.purgeFrom(r), places[:0]' 'r.keepFrom, places[:0]' ./internal/sim/promises -run 'AMovingCutOff|ChangesNoHeldValue/plain'
 mutant spared-quarter storage/home/spare.go '>= uint64(run.Last-run.First)/4' '>= math.MaxUint64' ./internal/storage/home -run ForEachQuarter
 mutant spared-reopen storage/home/expire.go 'len(reopened) > 0 &&' 'len(reopened) < 0 &&' ./internal/sim/promises -run RelaxedRuleSpares
-mutant spared-delete storage/state/deleteplan.go 'rd.sel.Spared = true' '' ./internal/sim/promises -run ChangesNoHeldValue
+mutant spared-delete storage/state/deleteplan.go 'rd.sel.Spared = true' '' ./internal/storage/state -run OnlyLostPointsInItsRange
 mutant spared-snapshot storage/state/spared.go 'one.Index <= index' 'true' "${spared[@]}"
 mutant spared-forever storage/state/spared_orphans.go 'dead[r.device] && !lasts' 'dead[r.device] && (lasts || !lasts)' ./internal/sim/promises -run ChangesNoHeldValue
 mutant spared-doubt storage/home/expire.go 'entry.Dead, entry.Checked = dead.keys,' 'entry.Dead, entry.Checked = nil,' ./internal/sim/promises -run ShelvedBesideOthers

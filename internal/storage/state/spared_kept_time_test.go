@@ -85,8 +85,10 @@ func TestAValueGoesWithTheWrittenMarkerThatEndedIt(t *testing.T) {
 
 func TestADeleteVisitsADeviceThatHasOnlyLostPointsInItsRange(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
-	x.bring(mode, 20, 90)
-	for first, want := range map[int64]int{0: 0, 30: 1} {
+	x.bring(mode, 20, 70)
+	x.write(mode, false, 85) // which is still stored once it has expired, and so in no record
+	x.keepFrom(100)
+	for first, want := range map[int64]int{0: 0, 30: 1, 80: 1} {
 		devices, err := x.s.Devices(&Target{Exact: []series.Series{mode}, First: first, Last: first + 10}, "", nil)
 		if err != nil || len(devices) != want {
 			t.Errorf("from %d it visits %q, want %d: %v", first, devices, want, err)
