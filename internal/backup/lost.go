@@ -66,7 +66,9 @@ func (b *lossBook) add(all ...retention.Lost) {
 			continue
 		}
 		known := b.named[lost.Series]
-		b.named[lost.Series] = retention.Lost{Series: lost.Series, Spans: known.Spans.Union(lost.Spans), Undeleted: known.Undeleted.Union(lost.Undeleted)}
+		b.named[lost.Series] = retention.Lost{
+			Series: lost.Series, Spans: known.Spans.Union(lost.Spans), Undeleted: known.Undeleted.Union(lost.Undeleted), Sent: known.Sent.Union(lost.Sent),
+		}
 	}
 }
 

@@ -53,3 +53,23 @@ func TestARenameLeavesOutNoPointThatWaitsForItsStatistics(t *testing.T) {
 	s.shardline("admin", "rename", "x", "--label", "turbine=T2", "--yes")
 	s.wantText(s.answerTo("/api/v1/aggregate", `{"series": ["x{turbine=\"T2\"}"], "functions": ["sum"]}`), `"sum":[3]`)
 }
+
+// T1's sum is the rule's, T2's was sent to its series, and T3's to another measurement.
+func TestARenameTellsSentStatisticsFromARulesOwn(t *testing.T) {
+	t.Parallel()
+	s, day := newSite(t, 1), time.Now().Add(-100*time.Hour).Truncate(24*time.Hour).UnixNano()
+	s.write(fmt.Sprint("m,turbine=T1 x=7 ", day))
+	s.shardline("rule", "apply", s.save("rules.yaml", dailyRule))
+	s.awaitText(s.dailySums("T1"), `"last":[7]`)
+	s.awaitText(func() string { return s.shardline("rule", "list") }, " ok")
+	s.write(fmt.Sprintf("days,turbine=T2 x_sum=2 %d\nold,turbine=T3 x_sum=3 %[1]d", day))
+	s.shardline("rule", "delete", "days")
+	s.shardline("admin", "rename", `{turbine=~"T1|T2"}`, "--label", "site=north", "--yes")
+	s.shardline("admin", "rename", `{turbine="T3"}`, "--label", "_measurement=days", "--yes")
+	s.shardline("admin", "delete", "x", "--yes")
+	s.shardline("rule", "apply", s.save("rules.yaml", dailyRule))
+	s.awaitText(s.dailySums("T1"), `"series":[]`)
+	s.awaitText(func() string { return s.shardline("rule", "list") }, " ok")
+	s.wantText(s.dailySums("T2")(), `"last":[2]`)
+	s.wantText(s.dailySums("T3")(), `"last":[3]`)
+}

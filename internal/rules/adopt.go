@@ -19,7 +19,6 @@ import (
 
 // Release 0.7.0 kept results that have no points, and may have nothing left to show that those were lost, as
 // after a restore. So when a rule first compares such results, it records their times as lost. Then it counts as Adopted.
-// It does the same for the points that clients write among its statistics.
 
 const adoptEvery = 2 * time.Second
 
@@ -43,7 +42,7 @@ func (r *round) adoptStatistics(ctx context.Context, results []result, stored ma
 		var spans retention.Spans
 		changes := timesOf(r.group.State.Changes(r.Name, res.source.device)) // which may be deletes
 		for _, p := range pointsIn(stored[res.series], res.source.Meet(rule.Span{From: math.MinInt64, To: r.horizon})) {
-			if res.final.has(p.T) || len(pointsIn(res.points, r.wholeWindows(rule.Including(p.T, p.T)))) > 0 {
+			if res.final.has(p.T) || res.sent.has(p.T) || len(pointsIn(res.points, r.wholeWindows(rule.Including(p.T, p.T)))) > 0 {
 				continue
 			}
 			if window := r.wholeWindows(rule.Including(p.T, p.T)); slices.ContainsFunc(changes, func(s rule.Span) bool { return !s.Meet(window).Empty() }) {
@@ -59,9 +58,6 @@ func (r *round) adoptStatistics(ctx context.Context, results []result, stored ma
 			res.final = timesOf(slices.Concat(res.final, finalTimes(spans, r.spec.Every, 0)))
 			lost = append(lost, retention.Lost{Series: series.Series{Name: res.source.names[0], Device: res.source.device}, Spans: spans})
 		}
-	}
-	if r.Adopted && len(r.Control.Topology().Renames) > 0 { // which may yet bring their points, and has brought what those have lost
-		return nil
 	}
 	return r.lose(ctx, lost)
 }

@@ -23,7 +23,9 @@ type finality struct {
 	afterAll times
 	// In unrecorded times, points may have been lost before there was a record. A rule erases no statistic there.
 	unrecorded times
-	// Where those times end and no episode goes on, a stored one that is still open gets its end.
+	// At sent times, clients have written statistics for windows that have no points. A rule erases none there.
+	sent times
+	// Where final times end and no episode goes on, a stored one that is still open gets its end.
 	closings []int64
 }
 
@@ -100,7 +102,8 @@ func (res *result) merged(old []chart.Point, before *chart.Point) (all []chart.P
 			p, old = old[0], old[1:]
 			isWorkedOut := len(points) > 0 && points[0].T == p.T
 			isLastEnd := p.V == 0 && before != nil && before.V == 1 && res.afterAll.has(p.T) && !res.afterAll.has(before.T)
-			if res.source.From <= p.T && p.T < res.source.To && !isLastEnd && !res.final.has(p.T) && !res.doubt.has(p.T) && (isWorkedOut || !res.unrecorded.has(p.T)) {
+			if res.source.From <= p.T && p.T < res.source.To && !isLastEnd && !res.final.has(p.T) && !res.doubt.has(p.T) && !res.sent.has(p.T) &&
+				(isWorkedOut || !res.unrecorded.has(p.T)) {
 				continue
 			}
 		} else {

@@ -101,6 +101,9 @@ func (r *round) recordSome(ctx context.Context, results []result) error {
 	if err != nil {
 		return err
 	}
+	if err := r.findSent(ctx, results, stored); err != nil {
+		return err
+	}
 	if err := r.adoptStatistics(ctx, results, stored); err != nil {
 		return err
 	}

@@ -153,12 +153,18 @@ func (s *Service) logWatches(ctx context.Context, w home.Watcher, c *catalog) er
 	for _, p := range c.programs {
 		at := slices.IndexFunc(logged, func(sum state.WatchSummary) bool { return sum.Spec.Name == p.Name })
 		if s.isIdle() || p.Lapsed || p.Deleted && (at < 0 || logged[at].Open+logged[at].Ended == 0) {
+			if !s.isIdle() && p.spec.IsCurrent() && p.spec.Every > 0 {
+				entry.Claims = append(entry.Claims, p.spec)
+			}
 			continue
 		}
 		entry.Specs, same = append(entry.Specs, p.spec), same && at >= 0 && logged[at].Spec.ID == p.spec.ID
 	}
-	if same && len(entry.Specs) == len(logged) {
+	if same && len(entry.Specs) == len(logged) && w.State.HasClaims(entry.Claims) {
 		return nil
+	}
+	if err := w.KeepLosses(ctx); err != nil {
+		return err
 	}
 	return w.Commit(ctx, entry)
 }

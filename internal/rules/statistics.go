@@ -43,9 +43,8 @@ func (r *round) recordStatistics(ctx context.Context, batch []job, isHistory boo
 	if err != nil {
 		return err
 	}
-	foreign := rule.MarksOf(r.watch.Foreign)
 	for i := range results {
-		results[i].adopts = isHistory && r.spec.IsCurrent() && (!r.Adopted || foreign[results[i].source.device] != nil)
+		results[i].adopts = isHistory && r.spec.IsCurrent() && !r.Adopted
 	}
 	// An earlier definition may have stored shorter windows within those that have yet to end.
 	for i := 0; i < len(results) && r.horizon < r.Changed; i++ {

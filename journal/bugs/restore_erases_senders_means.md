@@ -8,10 +8,8 @@ State: fixed
 
 **Cause.** A rule that begins compares all series of its claim with their points. Nothing told a source that never had points from one that was deleted while no rule ran.
 
-**Fix.** A rule's writes say that they are its own. The results' group notices any others, and tells the source's group, which records as lost those of their windows that have no points. That record travels as any does.
+**Fix.** A rule's writes say that they are its own, and the result's series [records the times of any others](sent_statistics_are_erased.md). A first fix recorded them as lost in the source, which [stopped other rules](sent_means_stop_other_rules.md).
 
 **Not chosen.** Keeping the results of every unknown source would keep those of a deleted device too.
-
-**Left.** Points go unnoticed if they come while the rule is deleted, by a replacement, or before their window has ended.
 
 **Test.** `TestARuleThatBeginsAnewKeepsTheStatisticsThatOthersSent`.

@@ -1,15 +1,20 @@
-# A rule can still erase statistics that a client wrote to its series
+# A rule erases statistics that a client wrote to its series
 
-State: open
+State: fixed
+Covers: backup_just_after_sent_means, mean_sent_at_once_is_erased
 
 **Found by** the tester of [the first fix](restore_erases_senders_means.md), and by its author. Release 0.7.0 kept such points wherever their source had none.
 
-**How it showed.** A logger's daily means, in a rule's own series and with no raw points, were erased when the rule began anew. That happens if they came while the rule was deleted, just after it was applied, by a replacement, just after their window's end, or in one request with raw points around them. It also happens once their series has been renamed.
+**How it showed.** A logger's daily means, in a rule's own series and with no raw points, were erased when the rule began anew. That happened if they came while the rule was deleted, by a replacement, just after their window's end, or within seconds of the backup that was restored.
 
-**Cause.** A rule that begins anew erases each of its results that has no points and no lost span, since the points may have been deleted while it did not run. Only some writes of clients leave such a span.
+**Cause.** A rule that begins anew erases each of its results that has no points and no lost span. Only some writes of clients left such a span, and only some rounds later.
 
-**Why the comparison stays.** Without it, deleted days keep their means after any restore or pause of a rule, which takes no unusual use. The reference has always said that points which are written to a rule's series may be replaced.
+**Fix.** The entry that writes them records their times in the result's own series, as `Lost.Sent`, and the rule erases nothing there. A window leaves the record when the rule stores its statistic.
 
-**What is left to try.** Let the result's own series record the times that anyone but its rule has written, as the entry applies, and carry that record as lost spans are carried. That also ends [the other rules' gaps](sent_means_stop_other_rules.md).
+**Not chosen.** Without the comparison, deleted days keep their means after any restore or pause of a rule. A record of the rule's own writes would change with every window of every series.
 
-**Test.** `TestARuleKeepsTheStatisticsThatOthersSentWhileItWasDeleted`, which is expected to fail.
+**The cost.** A loss takes 24 more bytes, and each span 16. Once a group has had a rule for statistics, a write looks up the measurement of each device. A comparison that finds a difference makes one more read. None of that was timed.
+
+**Left,** from reading the code. A group notices nothing in the moment before it has logged the rule, as after an apply or a restore. Points that go straight into files count by the bounds of their runs, so the rule's own statistics between them outlast a delete of their points.
+
+**Tests.** `TestARuleErasesOnlyItsOwnStatistics`, `TestARuleKeepsTheStatisticsThatOthersSentWhileItWasDeleted`, `TestStatisticsThatOthersSentOutlastARestoreOrAPromotion` and `TestARenameTellsSentStatisticsFromARulesOwn`.

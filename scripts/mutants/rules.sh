@@ -40,6 +40,7 @@ mutant rules-recall rules/episodes.go 'open[i].From = last.T' '_ = last' ./inter
 mutant rules-former-fields rules/final.go 'withText(r.formerFields())' 'withText(nil)' ./internal/sim/promises -run TestEpisodesStayFinalWhen
 mutant rules-other-windows rules/statistics.go 'r.horizon < r.Changed' 'false' ./internal/sim/promises -run TestOtherWindowsTakeThePlace
 mutant rules-version7 storage/state/watch.go '(w.spec.IsCurrent() || s.owns(r.device))' 'true' ./internal/storage/state -run TestAWatchOfVersion7
-mutant rules-adopt rules/statistics.go '!r.Adopted || ' '' ./internal/sim/promises -run TestAnUpgradeKeepsTheStatistics
-mutant rules-foreign storage/state/watch_marks.go 'w.sent.Add(d.key, rule.Including(first, last))' '' ./internal/sim/promises -run TestARuleThatBeginsAnewKeeps
+mutant rules-adopt rules/statistics.go '!r.Adopted' 'false' ./internal/sim/promises -run TestAnUpgradeKeepsTheStatistics
+mutant rules-sent storage/state/write.go 's.noteSentWrite(w.By)' '' ./internal/sim/promises -run TestARuleThatBeginsAnewKeeps
+mutant rules-reclaim rules/sent.go 'Reclaims: true' 'Reclaims: false' ./internal/sim/promises -run TestStatisticsThatOthersSentHoldUpNoOtherRule
 mutant rules-chain-device storage/state/watch_hold.go ', w.wait.from(r.device.key))' ')' "${chain[@]}"

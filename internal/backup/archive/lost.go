@@ -88,7 +88,7 @@ func (b *Backup) LostIn(group cluster.GroupID, image *Image) (all []retention.Lo
 func (m *Image) checkLost(shape Shape) error {
 	for _, lost := range m.Lost {
 		isNamedWell := lost.Unnamed() || len(lost.Rules) == 0 && (&Series{Name: lost.Series}).sound(shape)
-		if !isNamedWell || !lost.Spans.Sound() || !lost.Undeleted.Sound() {
+		if !isNamedWell || !lost.Sound() {
 			return fmt.Errorf("the lost spans of %.200v are malformed", lost.Series)
 		}
 	}

@@ -40,6 +40,7 @@ type Sender struct {
 	// Unchecked is set if nobody knows yet what it may write.
 	Unchecked *Unchecked
 	// Since, if set, has a group refuse the write if any delete has begun there after this cut. Its Post needs a Builder.
+	// Only the copies of a rename have it.
 	Since cluster.Cut
 }
 

@@ -28,7 +28,9 @@ type staged struct {
 
 func (r *replacement) header(group cluster.GroupID) home.WriteHeader {
 	h := home.WriteHeader{Group: group, ID: r.id, Sent: 1, Gateway: r.cfg.Net.Self(), Modulus: r.homes.OfParts().Count, Generation: r.homes.Generation()}
-	h.Results = r.results
+	if h.Results = r.results; r.results != nil || r.Baton != 0 {
+		h.By = state.ResultsWriter
+	}
 	if int(group) < len(r.cut) {
 		h.Sent += r.cut[group]
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // ErrNotJoined is the failure of a node that does not know its cluster.
@@ -129,6 +130,7 @@ func (j *journey) send(trip *Trip, answered func()) {
 		trip.Arrived, points = min(trip.Arrived, p.Arrived), max(points, p.Stored)
 		if p.Since != nil { // it travels alone
 			trip.since = p.Since
+			trip.by = state.ResultsWriter
 		}
 	}
 	ctx, cancel := l.rt.WithTimeout(context.Background(), timeFor(points))

@@ -28,6 +28,8 @@ type Lost struct {
 	Undeleted Spans
 	// Rules, if it is Unnamed, held before there were records. Any series may have lost points before its cut-off by them.
 	Rules []Rule
+	// Sent is no loss. It has the times at which clients wrote to a series of a rule's statistics, and the rule has not since.
+	Sent Spans
 }
 
 // MayHaveLost returns the record of a series that has been without one, from its cut-off and its spared value.
@@ -43,12 +45,12 @@ func MayHaveLost(name series.Series, keepFrom int64, spared Value) Lost {
 // Unnamed reports whether the record is of no one series.
 func (l Lost) Unnamed() bool { return l.Series == series.Series{} }
 
-// Empty reports whether nothing is lost.
-func (l Lost) Empty() bool { return len(l.Spans)+len(l.Rules) == 0 }
+// Empty reports whether the record says nothing.
+func (l Lost) Empty() bool { return len(l.Spans)+len(l.Rules)+len(l.Sent) == 0 }
 
 // Within returns the part of the record in [first, last]. Rules stay as they are.
 func (l Lost) Within(first, last int64) Lost {
-	l.Spans, l.Undeleted = l.Spans.Within(first, last), l.Undeleted.Within(first, last)
+	l.Spans, l.Undeleted, l.Sent = l.Spans.Within(first, last), l.Undeleted.Within(first, last), l.Sent.Within(first, last)
 	return l
 }
 
@@ -71,7 +73,10 @@ func (l Lost) WithUnread(part, run Span) Lost {
 	return l
 }
 
-// SameTimes reports whether two records have equal Spans and Undeleted.
+// SameTimes reports whether two records have equal Spans, Undeleted and Sent.
 func (l Lost) SameTimes(other Lost) bool {
-	return slices.Equal(l.Spans, other.Spans) && slices.Equal(l.Undeleted, other.Undeleted)
+	return slices.Equal(l.Spans, other.Spans) && slices.Equal(l.Undeleted, other.Undeleted) && slices.Equal(l.Sent, other.Sent)
 }
+
+// Sound reports whether all its spans are in order.
+func (l Lost) Sound() bool { return l.Spans.Sound() && l.Undeleted.Sound() && l.Sent.Sound() }

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Lost) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Series")
@@ -37,6 +37,13 @@ func (z *Lost) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Rules", za0003)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
+	for za0004 := range z.Sent {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.Sent[za0004].First)
+		o = msgp.AppendInt64(o, z.Sent[za0004].Last)
 	}
 	return
 }
@@ -173,6 +180,53 @@ func (z *Lost) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if cap(z.Sent) >= int(zb0007) {
+			z.Sent = (z.Sent)[:zb0007]
+		} else {
+			z.Sent = make(Spans, zb0007)
+		}
+		for za0004 := range z.Sent {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sent", za0004)
+				return
+			}
+			for zb0008 > 0 {
+				z.Sent[za0004].First, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sent", za0004, "First")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.Sent[za0004].Last, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Sent", za0004, "Last")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -191,6 +245,7 @@ func (z *Lost) Msgsize() (s int) {
 	for za0003 := range z.Rules {
 		s += z.Rules[za0003].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Sent) * (12 + msgp.Int64Size + msgp.Int64Size))
 	return
 }
 

@@ -82,8 +82,6 @@ type Given struct {
 	Holding Holding
 	// Stored says that the spans are those of stored results, and so can wait. It needs cluster.Version8.
 	Stored bool
-	// Foreign says that a client has written those.
-	Foreign bool
 }
 
 // Step is a rule's part of a log entry. Its fields apply in order.
@@ -138,8 +136,6 @@ type Watch struct {
 
 	// These need cluster.Version8. The next Advance adds Unchecked to the backlog, and turns Restored, which is by the device of
 	// the results, into Given.
-	// So it does with Sent, which clients have written. Their sources are Foreign until they have left the backlog.
-	Sent, Foreign                []Mark    `msg:",omitempty"`
 	Unchecked, Restored, LeftOut []Mark    `msg:",omitempty"`
 	Wait                         *Wait     `msg:",omitempty"`
 	WaitVersion                  uint64    `msg:",omitempty"` // of the rules that it followed from

@@ -353,8 +353,8 @@ func (z *Failure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Given) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Device)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
@@ -373,7 +373,6 @@ func (z *Given) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Stored)
-	o = msgp.AppendBool(o, z.Foreign)
 	return
 }
 
@@ -478,14 +477,6 @@ func (z *Given) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Foreign, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Foreign")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -504,7 +495,7 @@ func (z *Given) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + z.Holding.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + z.Holding.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1673,24 +1664,24 @@ func (z *Wait) Msgsize() (s int) {
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(20)
-	var zb0001Mask uint32 /* 20 bits */
+	zb0001Len := uint32(18)
+	var zb0001Mask uint32 /* 18 bits */
 	_ = zb0001Mask
 	if z.Wait == nil {
 		zb0001Len--
-		zb0001Mask |= 0x10000
+		zb0001Mask |= 0x4000
 	}
 	if z.WaitVersion == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x20000
+		zb0001Mask |= 0x8000
 	}
 	if z.Failed == nil {
 		zb0001Len--
-		zb0001Mask |= 0x40000
+		zb0001Mask |= 0x10000
 	}
 	if z.LapsedBefore == 0 {
 		zb0001Len--
-		zb0001Mask |= 0x80000
+		zb0001Mask |= 0x20000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1776,57 +1767,37 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
-		// string "Sent"
-		o = append(o, 0xa4, 0x53, 0x65, 0x6e, 0x74)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Sent)))
-		for za0007 := range z.Sent {
-			o, err = z.Sent[za0007].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Sent", za0007)
-				return
-			}
-		}
-		// string "Foreign"
-		o = append(o, 0xa7, 0x46, 0x6f, 0x72, 0x65, 0x69, 0x67, 0x6e)
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Foreign)))
-		for za0008 := range z.Foreign {
-			o, err = z.Foreign[za0008].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Foreign", za0008)
-				return
-			}
-		}
 		// string "Unchecked"
 		o = append(o, 0xa9, 0x55, 0x6e, 0x63, 0x68, 0x65, 0x63, 0x6b, 0x65, 0x64)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Unchecked)))
-		for za0009 := range z.Unchecked {
-			o, err = z.Unchecked[za0009].MarshalMsg(o)
+		for za0007 := range z.Unchecked {
+			o, err = z.Unchecked[za0007].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Unchecked", za0009)
+				err = msgp.WrapError(err, "Unchecked", za0007)
 				return
 			}
 		}
 		// string "Restored"
 		o = append(o, 0xa8, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65, 0x64)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Restored)))
-		for za0010 := range z.Restored {
-			o, err = z.Restored[za0010].MarshalMsg(o)
+		for za0008 := range z.Restored {
+			o, err = z.Restored[za0008].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "Restored", za0010)
+				err = msgp.WrapError(err, "Restored", za0008)
 				return
 			}
 		}
 		// string "LeftOut"
 		o = append(o, 0xa7, 0x4c, 0x65, 0x66, 0x74, 0x4f, 0x75, 0x74)
 		o = msgp.AppendArrayHeader(o, uint32(len(z.LeftOut)))
-		for za0011 := range z.LeftOut {
-			o, err = z.LeftOut[za0011].MarshalMsg(o)
+		for za0009 := range z.LeftOut {
+			o, err = z.LeftOut[za0009].MarshalMsg(o)
 			if err != nil {
-				err = msgp.WrapError(err, "LeftOut", za0011)
+				err = msgp.WrapError(err, "LeftOut", za0009)
 				return
 			}
 		}
-		if (zb0001Mask & 0x10000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000) == 0 { // if not omitted
 			// string "Wait"
 			o = append(o, 0xa4, 0x57, 0x61, 0x69, 0x74)
 			if z.Wait == nil {
@@ -1839,24 +1810,24 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000) == 0 { // if not omitted
 			// string "WaitVersion"
 			o = append(o, 0xab, 0x57, 0x61, 0x69, 0x74, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.WaitVersion)
 		}
-		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000) == 0 { // if not omitted
 			// string "Failed"
 			o = append(o, 0xa6, 0x46, 0x61, 0x69, 0x6c, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Failed)))
-			for za0012 := range z.Failed {
-				o, err = z.Failed[za0012].MarshalMsg(o)
+			for za0010 := range z.Failed {
+				o, err = z.Failed[za0010].MarshalMsg(o)
 				if err != nil {
-					err = msgp.WrapError(err, "Failed", za0012)
+					err = msgp.WrapError(err, "Failed", za0010)
 					return
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000) == 0 { // if not omitted
 			// string "LapsedBefore"
 			o = append(o, 0xac, 0x4c, 0x61, 0x70, 0x73, 0x65, 0x64, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
 			o = msgp.AppendInt64(o, z.LapsedBefore)
@@ -2027,98 +1998,60 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Sent":
+		case "Unchecked":
 			var zb0008 uint32
 			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Sent")
-				return
-			}
-			if cap(z.Sent) >= int(zb0008) {
-				z.Sent = (z.Sent)[:zb0008]
-			} else {
-				z.Sent = make([]Mark, zb0008)
-			}
-			for za0007 := range z.Sent {
-				bts, err = z.Sent[za0007].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Sent", za0007)
-					return
-				}
-			}
-		case "Foreign":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Foreign")
-				return
-			}
-			if cap(z.Foreign) >= int(zb0009) {
-				z.Foreign = (z.Foreign)[:zb0009]
-			} else {
-				z.Foreign = make([]Mark, zb0009)
-			}
-			for za0008 := range z.Foreign {
-				bts, err = z.Foreign[za0008].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Foreign", za0008)
-					return
-				}
-			}
-		case "Unchecked":
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unchecked")
 				return
 			}
-			if cap(z.Unchecked) >= int(zb0010) {
-				z.Unchecked = (z.Unchecked)[:zb0010]
+			if cap(z.Unchecked) >= int(zb0008) {
+				z.Unchecked = (z.Unchecked)[:zb0008]
 			} else {
-				z.Unchecked = make([]Mark, zb0010)
+				z.Unchecked = make([]Mark, zb0008)
 			}
-			for za0009 := range z.Unchecked {
-				bts, err = z.Unchecked[za0009].UnmarshalMsg(bts)
+			for za0007 := range z.Unchecked {
+				bts, err = z.Unchecked[za0007].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Unchecked", za0009)
+					err = msgp.WrapError(err, "Unchecked", za0007)
 					return
 				}
 			}
 		case "Restored":
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Restored")
 				return
 			}
-			if cap(z.Restored) >= int(zb0011) {
-				z.Restored = (z.Restored)[:zb0011]
+			if cap(z.Restored) >= int(zb0009) {
+				z.Restored = (z.Restored)[:zb0009]
 			} else {
-				z.Restored = make([]Mark, zb0011)
+				z.Restored = make([]Mark, zb0009)
 			}
-			for za0010 := range z.Restored {
-				bts, err = z.Restored[za0010].UnmarshalMsg(bts)
+			for za0008 := range z.Restored {
+				bts, err = z.Restored[za0008].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Restored", za0010)
+					err = msgp.WrapError(err, "Restored", za0008)
 					return
 				}
 			}
 		case "LeftOut":
-			var zb0012 uint32
-			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "LeftOut")
 				return
 			}
-			if cap(z.LeftOut) >= int(zb0012) {
-				z.LeftOut = (z.LeftOut)[:zb0012]
+			if cap(z.LeftOut) >= int(zb0010) {
+				z.LeftOut = (z.LeftOut)[:zb0010]
 			} else {
-				z.LeftOut = make([]Mark, zb0012)
+				z.LeftOut = make([]Mark, zb0010)
 			}
-			for za0011 := range z.LeftOut {
-				bts, err = z.LeftOut[za0011].UnmarshalMsg(bts)
+			for za0009 := range z.LeftOut {
+				bts, err = z.LeftOut[za0009].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "LeftOut", za0011)
+					err = msgp.WrapError(err, "LeftOut", za0009)
 					return
 				}
 			}
@@ -2146,21 +2079,21 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 		case "Failed":
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Failed")
 				return
 			}
-			if cap(z.Failed) >= int(zb0013) {
-				z.Failed = (z.Failed)[:zb0013]
+			if cap(z.Failed) >= int(zb0011) {
+				z.Failed = (z.Failed)[:zb0011]
 			} else {
-				z.Failed = make([]Failure, zb0013)
+				z.Failed = make([]Failure, zb0011)
 			}
-			for za0012 := range z.Failed {
-				bts, err = z.Failed[za0012].UnmarshalMsg(bts)
+			for za0010 := range z.Failed {
+				bts, err = z.Failed[za0010].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Failed", za0012)
+					err = msgp.WrapError(err, "Failed", za0010)
 					return
 				}
 			}
@@ -2208,25 +2141,17 @@ func (z *Watch) Msgsize() (s int) {
 	for za0006 := range z.Given {
 		s += z.Given[za0006].Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize
-	for za0007 := range z.Sent {
-		s += z.Sent[za0007].Msgsize()
-	}
-	s += 8 + msgp.ArrayHeaderSize
-	for za0008 := range z.Foreign {
-		s += z.Foreign[za0008].Msgsize()
-	}
 	s += 10 + msgp.ArrayHeaderSize
-	for za0009 := range z.Unchecked {
-		s += z.Unchecked[za0009].Msgsize()
+	for za0007 := range z.Unchecked {
+		s += z.Unchecked[za0007].Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
-	for za0010 := range z.Restored {
-		s += z.Restored[za0010].Msgsize()
+	for za0008 := range z.Restored {
+		s += z.Restored[za0008].Msgsize()
 	}
 	s += 8 + msgp.ArrayHeaderSize
-	for za0011 := range z.LeftOut {
-		s += z.LeftOut[za0011].Msgsize()
+	for za0009 := range z.LeftOut {
+		s += z.LeftOut[za0009].Msgsize()
 	}
 	s += 5
 	if z.Wait == nil {
@@ -2235,8 +2160,8 @@ func (z *Watch) Msgsize() (s int) {
 		s += z.Wait.Msgsize()
 	}
 	s += 12 + msgp.Uint64Size + 7 + msgp.ArrayHeaderSize
-	for za0012 := range z.Failed {
-		s += z.Failed[za0012].Msgsize()
+	for za0010 := range z.Failed {
+		s += z.Failed[za0010].Msgsize()
 	}
 	s += 13 + msgp.Int64Size
 	return

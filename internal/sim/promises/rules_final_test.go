@@ -298,7 +298,10 @@ func (m *chains) rename(r *rig, c *chain) {
 		for _, t := range slices.Sorted(maps.Keys(all[name])) {
 			b.AddColumn(to.Device, to.Name, []int64{t}, []float64{all[name][t]}, 0)
 		}
-		r.Await(recoveryLimit, func() error { return r.writeBuilt(&b) })
+		r.surely(func(ctx context.Context, n *node.Node) error {
+			_, err := n.Writer.WriteAs(ctx, state.ResultsWriter, b.SplitBy(n.Control.WriteHomes()))
+			return err
+		})
 	}
 	r.deleteSurely(chart.Deletion{Selectors: []string{old}})
 	c.turbine, m.turbines = m.turbines, m.turbines+1

@@ -77,6 +77,7 @@ func (s *Service) serveLost(ctx context.Context, req *leaders.LostRequest) (*lea
 	}
 	lost, err := s.Lost(ctx, req.Group, req.Index, state.LostSelection{
 		Selectors: selectors, Exact: req.Exact, Devices: req.Devices, First: req.First, Last: req.Last, Generation: req.Generation, Clock: req.Clock,
+		AllSent: req.AllSent,
 	})
 	return &leaders.LostReply{Lost: lost}, err
 }
@@ -99,6 +100,9 @@ func (r *replica) keepLosses(ctx context.Context) error {
 	_, _, err := r.propose(ctx, entry, nil)
 	return err
 }
+
+// KeepLosses comes before the group logs a rule, as that record also has the times of the statistics that clients send.
+func (w Watcher) KeepLosses(ctx context.Context) error { return w.r.keepLosses(ctx) }
 
 // addSpans tells which points an entry lets go. One slice that cannot be read does not hold up the purge of others.
 func (r *replica) addSpans(ctx context.Context, entry *state.Spare) error {

@@ -89,6 +89,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *era
 		entry.ID, entry.Once = cmp.Or(req.Once, req.Header.ID), req.Once != state.WriteID{}
 		entry.Spans, entry.Seen, entry.Emptied = req.Spans, req.Seen, emptied
 		entry.Recorded, entry.Unchanged = recorded, req.Unchanged && r.keepsLosses()
+		entry.BySender = req.Header.By.IsSender() && !req.Unchanged && r.keepsLosses()
 		if applied, untried := r.state.Unreplaced(req.Seen); req.Repeat && untried {
 			entry.Seen = applied + 1
 		}

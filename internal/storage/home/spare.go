@@ -164,7 +164,7 @@ func (s *Service) serveBestow(ctx context.Context, req *leaders.BestowRequest) (
 		spans = append(spans, state.Replaced{Series: v.Series, First: math.MinInt64, Last: math.MaxInt64})
 	}
 	for _, lost := range entry.Lost {
-		if !lost.Spans.Sound() || !lost.Undeleted.Sound() {
+		if !lost.Sound() {
 			return nil, cluster.Errorf(cluster.BadRequest, "the lost spans of %.300v are not in order", lost.Series)
 		}
 		if !lost.Unnamed() {

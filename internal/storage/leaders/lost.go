@@ -28,6 +28,7 @@ type LostRequest struct {
 	Devices           []string
 	First, Last       int64
 	Clock             int64
+	AllSent           bool
 }
 
 // LostReply answers that.

@@ -79,8 +79,8 @@ func (z *LostReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint64(o, z.Generation)
@@ -103,6 +103,7 @@ func (z *LostRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.First)
 	o = msgp.AppendInt64(o, z.Last)
 	o = msgp.AppendInt64(o, z.Clock)
+	o = msgp.AppendBool(o, z.AllSent)
 	return
 }
 
@@ -230,6 +231,14 @@ func (z *LostRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AllSent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AllSent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -256,6 +265,6 @@ func (z *LostRequest) Msgsize() (s int) {
 	for za0003 := range z.Devices {
 		s += msgp.StringPrefixSize + len(z.Devices[za0003])
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }

@@ -58,10 +58,18 @@ func (c *Client) SendLost(ctx context.Context, baton uint64, pick SparedRequest,
 		if err != nil {
 			return nil, err
 		}
-		entry.Lost = append(entry.Lost, retention.Lost{Series: to, Spans: lost.Spans}) // no value ends until the new one is there
+		entry.Lost = append(entry.Lost, retention.Lost{Series: to, Spans: lost.Spans, Sent: lost.Sent}) // no value ends until the new one is there
 	}
-	ofSources, err := c.lostOfSources(ctx, cut, pick, renaming)
-	if entry.Lost = append(entry.Lost, ofSources...); err != nil {
+	lineage, err := c.ReadLineage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ofSources, err := c.lostOfSources(ctx, cut, pick, renaming, lineage)
+	if err != nil {
+		return nil, err
+	}
+	imported, err := c.sentByRenaming(ctx, cut, pick, renaming, lineage)
+	if entry.Lost = slices.Concat(entry.Lost, ofSources, imported); err != nil {
 		return nil, err
 	}
 	return nil, c.Bestow(ctx, entry, nil)
@@ -86,13 +94,26 @@ func (c *Client) onlyDue(ctx context.Context, cut cluster.Cut, pick SparedReques
 	return due, err
 }
 
+// sentByRenaming is for the series that are no results, and get the names of some. No rule has written their points.
+func (c *Client) sentByRenaming(ctx context.Context, cut cluster.Cut, pick SparedRequest, renaming series.Renaming, lineage *rule.Lineage) (all []retention.Lost, _ error) {
+	if lineage.Empty() {
+		return nil, nil
+	}
+	records, err := c.ReadLost(ctx, cut, LostRequest{Selectors: pick.Selectors, Devices: pick.Devices, First: pick.First, Last: pick.Last, AllSent: true})
+	for _, old := range records {
+		if len(old.Sent) == 0 || len(lineage.Sources(old.Series)) > 0 {
+			continue
+		}
+		if to, err := renaming.Apply(old.Series); err == nil && len(lineage.Sources(to)) > 0 {
+			all = append(all, retention.Lost{Series: to, Sent: old.Sent})
+		}
+	}
+	return all, err
+}
+
 // lostOfSources is for the results of rules that a step renames. They stay final if the sources of their new names have lost what
 // those of the old have.
-func (c *Client) lostOfSources(ctx context.Context, cut cluster.Cut, pick SparedRequest, renaming series.Renaming) (all []retention.Lost, _ error) {
-	lineage, err := c.ReadLineage(ctx)
-	if err != nil {
-		return nil, err
-	}
+func (c *Client) lostOfSources(ctx context.Context, cut cluster.Cut, pick SparedRequest, renaming series.Renaming, lineage *rule.Lineage) (all []retention.Lost, _ error) {
 	selectors, err := selector.ParseAll(pick.Selectors)
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)

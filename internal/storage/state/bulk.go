@@ -122,6 +122,9 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	}
 	s.addPoints(b.Files, Lifetime{From: s.Applied, Added: s.Applied})
 	s.markFiles(b.Files, b.By)
+	if b.By.IsSender() {
+		s.noteSentFiles(b.Files)
+	}
 	s.credit(b.By, points)
 	receipt := b.Receipt
 	receipt.Index = s.Applied

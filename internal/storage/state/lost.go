@@ -14,7 +14,7 @@ import (
 // when the purge time passes them or an entry erases them.
 
 const (
-	lossBytes = 112 // of a loss, with its share of the map
+	lossBytes = 136 // of a loss, with its share of the map
 	spanBytes = 16
 )
 
@@ -22,24 +22,25 @@ const (
 type loss struct {
 	index            uint64
 	spans, undeleted retention.Spans
+	sent             retention.Spans
 }
 
 func lossOf(index uint64, lost retention.Lost) loss {
 	if slices.Equal(lost.Spans, lost.Undeleted) {
 		lost.Undeleted = lost.Spans
 	}
-	return loss{index, lost.Spans, lost.Undeleted}
+	return loss{index, lost.Spans, lost.Undeleted, lost.Sent}
 }
 
 func (l loss) of(name series.Series) retention.Lost {
-	return retention.Lost{Series: name, Spans: l.spans, Undeleted: l.undeleted}
+	return retention.Lost{Series: name, Spans: l.spans, Undeleted: l.undeleted, Sent: l.sent}
 }
 
 func (l loss) bytes() int64 {
 	if slices.Equal(l.spans, l.undeleted) {
-		return int64(lossBytes + spanBytes*cap(l.spans))
+		return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.sent)))
 	}
-	return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.undeleted)))
+	return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.undeleted)+cap(l.sent)))
 }
 
 type losses struct {
@@ -107,11 +108,12 @@ func (s *State) setLost(r *record, lost retention.Lost) bool {
 func bounded(lost retention.Lost, cutoff int64) retention.Lost {
 	lost.Spans, lost.Undeleted = lost.Spans.Bounded(cutoff), lost.Undeleted.Bounded(cutoff)
 	lost.Undeleted = lost.Undeleted.Less(lost.Undeleted.Less(lost.Spans)) // as they may have closed different gaps
+	lost.Sent = lost.Sent.Bounded(cutoff)
 	return lost
 }
 
 func united(lost, more retention.Lost) retention.Lost {
-	lost.Spans = lost.Spans.Union(more.Spans)
+	lost.Spans, lost.Sent = lost.Spans.Union(more.Spans), lost.Sent.Union(more.Sent)
 	return lost.With(more.Undeleted)
 }
 
@@ -206,7 +208,7 @@ func (s *State) knowsExpired(r *record) bool {
 }
 
 // givenLoss returns the record that a series has, and the one that it gets from an entry.
-func (s *State) givenLoss(given retention.Lost, mirror bool) (r *record, own, next retention.Lost) {
+func (s *State) givenLoss(given retention.Lost, e *Bestow) (r *record, own, next retention.Lost) {
 	cutoff := int64(math.MinInt64)
 	if r = s.index.find(given.Series); r != nil {
 		own, cutoff = s.lostNow(r), r.keepFrom
@@ -215,17 +217,20 @@ func (s *State) givenLoss(given retention.Lost, mirror bool) (r *record, own, ne
 	} else if !s.isBrought(given.Series.Device) {
 		own.Spans = s.losses.unnamed.spans
 	}
-	if next.Series = given.Series; !mirror {
-		next.Spans, next.Undeleted = own.Spans, own.Undeleted
+	if next.Series = given.Series; !e.Mirror {
+		next.Spans, next.Undeleted, next.Sent = own.Spans, own.Undeleted, own.Sent
+	}
+	if e.Reclaims {
+		next.Sent, given.Sent = next.Sent.Less(given.Sent), nil
 	}
 	return r, own, bounded(united(next, given), cutoff)
 }
 
-func (s *State) changesLoss(given retention.Lost, mirror bool) bool {
+func (s *State) changesLoss(given retention.Lost, e *Bestow) bool {
 	if given.Unnamed() {
-		return !s.losses.unnamed.with(given, mirror).equal(s.losses.unnamed)
+		return !s.losses.unnamed.with(given, e.Mirror).equal(s.losses.unnamed)
 	}
-	_, own, next := s.givenLoss(given, mirror)
+	_, own, next := s.givenLoss(given, e)
 	return !next.SameTimes(own)
 }
 
@@ -239,7 +244,7 @@ func (s *State) bestowLosses(e *Bestow) {
 			s.losses.unnamed = s.losses.unnamed.with(given, e.Mirror)
 			continue
 		}
-		switch r, own, next := s.givenLoss(given, e.Mirror); {
+		switch r, own, next := s.givenLoss(given, e); {
 		case next.SameTimes(own):
 		case r == nil:
 			s.losses.keepByName(next, s.Applied)
@@ -261,7 +266,7 @@ func (s *State) bestowLosses(e *Bestow) {
 // disownLosses drops the records of the devices that are at home elsewhere.
 func (s *State) disownLosses(isOwn func(series.Device) bool) {
 	for id := range s.losses.byID {
-		if r := s.index.byID(id); !isOwn(r.device.key) && len(s.lostNow(r).Spans) > 0 {
+		if r := s.index.byID(id); !isOwn(r.device.key) && !s.lostNow(r).Empty() {
 			s.losses.add(id, loss{index: s.Applied})
 		}
 	}

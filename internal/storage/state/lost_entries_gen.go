@@ -54,8 +54,8 @@ func (z KeepLosses) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *forgottenLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Series")
@@ -73,6 +73,11 @@ func (z *forgottenLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.Until)
+	o, err = z.Sent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sent")
+		return
+	}
 	return
 }
 
@@ -125,6 +130,14 @@ func (z *forgottenLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Sent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -139,15 +152,15 @@ func (z *forgottenLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *forgottenLoss) Msgsize() (s int) {
-	s = 1 + z.Series.Msgsize() + z.Spans.Msgsize() + z.Undeleted.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Series.Msgsize() + z.Spans.Msgsize() + z.Undeleted.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Sent.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *storedLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, z.Series)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint8(o, z.Form)
@@ -159,6 +172,11 @@ func (z *storedLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Undeleted.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Undeleted")
+		return
+	}
+	o, err = z.Sent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Sent")
 		return
 	}
 	return
@@ -213,6 +231,14 @@ func (z *storedLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Sent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -227,7 +253,7 @@ func (z *storedLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedLoss) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + z.Spans.Msgsize() + z.Undeleted.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + z.Spans.Msgsize() + z.Undeleted.Msgsize() + z.Sent.Msgsize()
 	return
 }
 

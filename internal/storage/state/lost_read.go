@@ -22,6 +22,8 @@ type LostSelection struct {
 	Lenient bool
 	// Local, with Lenient, does not try the slices that are offloaded.
 	Local bool
+	// AllSent has all the points of a series count as sent.
+	AllSent bool
 }
 
 // Loss is what a state knows of a series' lost spans at one index.
@@ -73,9 +75,16 @@ func (s *State) gatherLosses(index uint64, sel *LostSelection) (all []Loss, _ er
 		if !rd.pause() {
 			return nil, rd.err
 		}
-		if counts(r.device.key) {
-			add(rd.lossOf(r))
+		if !counts(r.device.key) {
+			continue
 		}
+		l := rd.lossOf(r)
+		if sel.AllSent && s.index.byID(r.id) != nil {
+			if points := s.extent(r); !points.Empty() {
+				l.Lost.Sent = retention.Spans{{First: points.From, Last: points.To - 1}}
+			}
+		}
+		add(l)
 	}
 	for _, l := range unindexed {
 		if counts(l.Lost.Series.Device) {

@@ -16,7 +16,7 @@ func (all *losses) stored() *storedLosses {
 	var previous loss
 	for _, id := range slices.Sorted(maps.Keys(all.byID)) {
 		for _, one := range all.byID[id] {
-			next := storedLoss{Series: id, Index: one.index}
+			next := storedLoss{Series: id, Index: one.index, Sent: one.sent}
 			switch {
 			case slices.Equal(one.spans, previous.spans) && slices.Equal(one.undeleted, previous.undeleted):
 				next.Form = lossAsLastGiven
@@ -53,13 +53,13 @@ func (s *State) restoreLosses(stored *storedLosses) bool {
 		case lossUndeleted:
 			one.spans, one.undeleted = next.Spans, next.Spans
 		}
-		if one.index = next.Index; next.Form > lossAsLastGiven || s.index.byID(next.Series) == nil || !one.spans.Sound() || !one.undeleted.Sound() {
+		if one.index, one.sent = next.Index, next.Sent; next.Form > lossAsLastGiven || s.index.byID(next.Series) == nil || !one.of(series.Series{}).Sound() {
 			return false
 		}
 		s.losses.add(next.Series, one)
 	}
 	for _, known := range stored.Forgotten {
-		if !known.Spans.Sound() || !known.Undeleted.Sound() {
+		if !known.lost().Sound() {
 			return false
 		}
 		s.losses.enterByName(known)

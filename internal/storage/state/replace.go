@@ -45,6 +45,8 @@ type Replace struct {
 	Recorded uint64 // as in Delete
 	// Unchanged says that the points take their own place, so the spans lose nothing that has expired.
 	Unchanged bool
+	// BySender is Writer.IsSender for its points.
+	BySender bool
 }
 
 // Replaced is a span of one series.
@@ -80,7 +82,10 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 	s.receipts.add(&Receipt{ID: e.ID, Index: s.Applied})
 	s.typeFiles(e.Files, e.Integers, false)
 	s.addPoints(e.Files, Lifetime{From: s.Applied, Added: s.Applied}) // which the tombstones of this index do not hide
-	s.markFiles(e.Files, ResultsWriter)                               // which it may be
+	s.markFiles(e.Files, Writer{})
+	if e.BySender {
+		s.noteSentFiles(e.Files)
+	}
 	return &Result{}
 }
 

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
 	for za0001 := range z.Spans {
 		// array header, size 3
@@ -85,6 +85,7 @@ func (z *Replace) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Recorded)
 	o = msgp.AppendBool(o, z.Unchanged)
+	o = msgp.AppendBool(o, z.BySender)
 	return
 }
 
@@ -353,6 +354,14 @@ func (z *Replace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BySender, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BySender")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -367,7 +376,7 @@ func (z *Replace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Replace) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
+	s = 3 + msgp.ArrayHeaderSize
 	for za0001 := range z.Spans {
 		s += 1 + z.Spans[za0001].Series.Msgsize() + msgp.Int64Size + msgp.Int64Size
 	}
@@ -392,7 +401,7 @@ func (z *Replace) Msgsize() (s int) {
 	for za0007 := range z.Lost {
 		s += z.Lost[za0007].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

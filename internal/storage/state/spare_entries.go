@@ -43,6 +43,8 @@ type Bestow struct {
 	Recorded uint64
 	// Within, if not nil, has a Mirror of no value give up only the points of that span. Before the KeepLosses it has no effect.
 	Within *retention.Span
+	// Reclaims has the Sent times of Lost taken out of the records, as a rule stores its own statistics there.
+	Reclaims bool
 }
 
 func (*Spare) kind() byte  { return kindSpare }

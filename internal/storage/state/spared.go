@@ -291,5 +291,5 @@ func (s *State) Unbestowed(e *Bestow) []retention.Spared {
 func (s *State) UnbestowedLosses(e *Bestow) []retention.Lost {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.DeleteFunc(slices.Clone(e.Lost), func(given retention.Lost) bool { return !s.keepsLosses() || !s.changesLoss(given, e.Mirror) })
+	return slices.DeleteFunc(slices.Clone(e.Lost), func(given retention.Lost) bool { return !s.keepsLosses() || !s.changesLoss(given, e) })
 }

@@ -25,7 +25,8 @@ const maxOutages = 1024
 type watches struct {
 	version uint64
 	all     []*watch
-	horizon int64 // the latest of theirs
+	horizon int64       // the latest of theirs
+	claims  []rule.Spec // see watch_sent.go
 
 	beat    int64 // the Now of the last Evaluate, while there is an alert
 	outages []rule.Span
@@ -43,7 +44,6 @@ type watch struct {
 	holdings              map[string]rule.Holding
 	ended                 map[string]rule.Span
 	given                 []rule.Given // replace it rather than change it
-	sent, foreign         rule.Marks
 	unchecked, restored   rule.Marks
 	leftOut               rule.Marks
 	wait                  wait
@@ -59,7 +59,6 @@ func newWatch(stored *rule.Watch) *watch {
 		spec: stored.Spec, round: stored.Round, due: stored.Due, horizon: stored.Horizon, reached: stored.Reached, given: stored.Given,
 		fresh: rule.MarksOf(stored.Fresh), taken: rule.MarksOf(stored.Taken), backlog: rule.MarksOf(stored.Backlog),
 		holdings: map[string]rule.Holding{}, ended: map[string]rule.Span{},
-		sent: rule.MarksOf(stored.Sent), foreign: rule.MarksOf(stored.Foreign),
 		unchecked: rule.MarksOf(stored.Unchecked), restored: rule.MarksOf(stored.Restored), leftOut: rule.MarksOf(stored.LeftOut),
 		wait: newWait(stored.Wait, stored.WaitVersion), failed: newFailures(stored.Failed, stored.LapsedBefore),
 	}
@@ -82,7 +81,6 @@ func (w *watch) stored() rule.Watch {
 	return rule.Watch{
 		Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon, Reached: w.reached, Given: w.given,
 		Fresh: w.fresh.List(), Taken: w.taken.List(), Backlog: w.backlog.List(), Holdings: w.listHoldings(), Ended: w.listEnded(),
-		Sent: w.sent.List(), Foreign: w.foreign.List(),
 		Unchecked: w.unchecked.List(), Restored: w.restored.List(), LeftOut: w.leftOut.List(), Wait: w.wait.Wait, WaitVersion: w.wait.version,
 		Failed: w.failed.list(), LapsedBefore: w.failed.lapsedBefore,
 	}
@@ -140,7 +138,7 @@ func (ws *watches) stored() *storedWatches {
 	if ws.version == 0 {
 		return nil
 	}
-	stored := &storedWatches{Version: ws.version, Beat: ws.beat, Outages: ws.outages, Untold: ws.untold}
+	stored := &storedWatches{Version: ws.version, Beat: ws.beat, Outages: ws.outages, Untold: ws.untold, Claims: ws.claims}
 	for _, w := range ws.all {
 		stored.Watches = append(stored.Watches, w.stored())
 	}
@@ -149,7 +147,7 @@ func (ws *watches) stored() *storedWatches {
 
 func watchesOf(stored *storedWatches, index uint64) (ws watches) {
 	if stored != nil {
-		ws = watches{version: stored.Version, beat: stored.Beat, outages: stored.Outages, untold: stored.Untold}
+		ws = watches{version: stored.Version, beat: stored.Beat, outages: stored.Outages, untold: stored.Untold, claims: stored.Claims}
 		ws.lags = []lag{{until: index, from: math.MinInt64}}
 		for i := range stored.Watches {
 			ws.all = append(ws.all, newWatch(&stored.Watches[i]))
@@ -190,6 +188,7 @@ func (e *Watch) apply(s *State, _ []byte) *Result {
 		}
 	}
 	ws.version, ws.all = e.Version, all
+	ws.claim(slices.Concat(e.Claims, e.Specs))
 	ws.settle()
 	return &Result{}
 }
@@ -282,7 +281,6 @@ func (w *watch) release(devices []string) {
 }
 
 func (s *State) advance(w *watch, a *rule.Advance) {
-	s.checkSent(w)
 	switch {
 	case w.round == 0:
 		w.due = a.Horizon

@@ -17,6 +17,8 @@ const (
 type Watch struct {
 	Version uint64 // of the registry's table; an earlier one does nothing
 	Specs   []rule.Spec
+	// Claims are the rules for statistics that do not run. They need cluster.Version8.
+	Claims []rule.Spec
 }
 
 // Evaluate ends and begins rounds of those rules.
@@ -46,6 +48,7 @@ type storedWatches struct {
 	Beat    int64
 	Outages []rule.Span
 	Untold  int64
+	Claims  []rule.Spec
 }
 
 func (*Watch) kind() byte    { return kindWatch }

@@ -270,14 +270,22 @@ func (z *HandOver) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Specs)))
 	for za0001 := range z.Specs {
 		o, err = z.Specs[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Specs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0002 := range z.Claims {
+		o, err = z.Claims[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0002)
 			return
 		}
 	}
@@ -322,6 +330,27 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims")
+			return
+		}
+		if cap(z.Claims) >= int(zb0003) {
+			z.Claims = (z.Claims)[:zb0003]
+		} else {
+			z.Claims = make([]rule.Spec, zb0003)
+		}
+		for za0002 := range z.Claims {
+			bts, err = z.Claims[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -340,15 +369,19 @@ func (z *Watch) Msgsize() (s int) {
 	for za0001 := range z.Specs {
 		s += z.Specs[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Claims {
+		s += z.Claims[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *storedWatches) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 5
+	// map header, size 6
 	// string "Version"
-	o = append(o, 0x85, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
+	o = append(o, 0x86, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendUint64(o, z.Version)
 	// string "Watches"
 	o = append(o, 0xa7, 0x57, 0x61, 0x74, 0x63, 0x68, 0x65, 0x73)
@@ -376,6 +409,16 @@ func (z *storedWatches) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Untold"
 	o = append(o, 0xa6, 0x55, 0x6e, 0x74, 0x6f, 0x6c, 0x64)
 	o = msgp.AppendInt64(o, z.Untold)
+	// string "Claims"
+	o = append(o, 0xa6, 0x43, 0x6c, 0x61, 0x69, 0x6d, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Claims)))
+	for za0003 := range z.Claims {
+		o, err = z.Claims[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Claims", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -453,6 +496,25 @@ func (z *storedWatches) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Untold")
 				return
 			}
+		case "Claims":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Claims")
+				return
+			}
+			if cap(z.Claims) >= int(zb0004) {
+				z.Claims = (z.Claims)[:zb0004]
+			} else {
+				z.Claims = make([]rule.Spec, zb0004)
+			}
+			for za0003 := range z.Claims {
+				bts, err = z.Claims[za0003].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Claims", za0003)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -475,6 +537,9 @@ func (z *storedWatches) Msgsize() (s int) {
 	for za0002 := range z.Outages {
 		s += z.Outages[za0002].Msgsize()
 	}
-	s += 7 + msgp.Int64Size
+	s += 7 + msgp.Int64Size + 7 + msgp.ArrayHeaderSize
+	for za0003 := range z.Claims {
+		s += z.Claims[za0003].Msgsize()
+	}
 	return
 }

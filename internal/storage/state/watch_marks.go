@@ -27,17 +27,13 @@ func (s *State) mark(d *device, first, last int64) {
 
 // markerOf returns how a writer's points are marked. Any results that a restore brings are of the points as its backup had them.
 func (s *State) markerOf(by Writer) func(d *device, first, last int64) {
-	if by == ResultsWriter {
+	if by.Epoch == 0 {
 		return s.mark
 	}
 	return func(d *device, first, last int64) {
 		s.mark(d, first, last)
 		for _, w := range s.watches.all {
-			switch {
-			case w.round == 0 || by.Epoch == 0 && w.spec.Every == 0 || !w.mayWriteTo(d):
-			case by.Epoch == 0:
-				w.sent.Add(d.key, rule.Including(first, last))
-			default:
+			if w.round != 0 && w.mayWriteTo(d) {
 				w.restored.Add(d.key, rule.Including(first, last))
 			}
 		}
@@ -171,12 +167,6 @@ func (s *State) succeed(w, former *watch) {
 	}
 	if w.spec.Silence {
 		return
-	}
-	w.sent, w.foreign = former.sent, former.foreign
-	for _, g := range former.given {
-		if g.Foreign {
-			w.given = append(w.given, g)
-		}
 	}
 	for i, marks := range former.allMarks() {
 		into := w.backlog

@@ -28,7 +28,7 @@ func (s *State) Watches() (all []WatchSummary) {
 		sum := WatchSummary{
 			Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon,
 			Fresh: len(w.fresh), Taken: len(w.taken), Backlog: len(w.backlog) + len(w.unchecked),
-			Ended: len(w.ended), Given: len(w.given) + len(w.restored) + len(w.sent), Failed: len(w.failed.spans),
+			Ended: len(w.ended), Given: len(w.given) + len(w.restored), Failed: len(w.failed.spans),
 		}
 		for _, spans := range w.leftOut {
 			for _, span := range spans {

@@ -19,7 +19,7 @@ func (s *State) splitWatches() {
 }
 
 func (w *watch) keepOnly(isOwn func(device string) bool) {
-	for _, marks := range [...]rule.Marks{w.fresh, w.taken, w.backlog, w.unchecked, w.restored, w.sent, w.foreign, w.leftOut} {
+	for _, marks := range [...]rule.Marks{w.fresh, w.taken, w.backlog, w.unchecked, w.restored, w.leftOut} {
 		maps.DeleteFunc(marks, func(device string, _ []rule.Span) bool { return !isOwn(device) })
 	}
 	w.failed.keepOnly(isOwn)
@@ -37,9 +37,6 @@ func (w *watch) voidRound(index uint64) {
 func (s *State) transferWatches(t *Transit, after cluster.Homes) {
 	if len(s.watches.all) == 0 {
 		return
-	}
-	for _, w := range s.watches.all {
-		s.checkSent(w)
 	}
 	for r := range s.eachSeries {
 		d := r.device
@@ -76,9 +73,8 @@ func (s *State) give(w *watch, d *device) {
 			left.Add(d.key, span)
 		}
 	}
-	isForeign := w.foreign[d.key] != nil
 	if h := w.holdings[d.key]; len(left) > 0 || h.Open {
-		w.given = append(slices.Clip(w.given), rule.Given{Device: d.key, Names: w.namesOn(d), Spans: left[d.key], Holding: h, Stored: isForeign, Foreign: isForeign})
+		w.given = append(slices.Clip(w.given), rule.Given{Device: d.key, Names: w.namesOn(d), Spans: left[d.key], Holding: h})
 		w.voidRound(s.Applied)
 	}
 }
@@ -94,9 +90,6 @@ func (e *HandOver) apply(s *State, _ []byte) *Result {
 			s.define(series.Series{Name: name, Device: g.Device})
 		}
 		for _, span := range g.Spans {
-			if g.Foreign {
-				w.foreign.Add(g.Device, span)
-			}
 			marks := w.fresh
 			if g.Stored { // later ones may be of other windows, and a step that reaches the horizon sees to those
 				marks, span.From = w.unchecked, min(span.From, w.horizon-1)

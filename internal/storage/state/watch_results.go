@@ -2,7 +2,6 @@ package state
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/rule"
@@ -51,24 +50,4 @@ func (s *State) checkRestored(w *watch) {
 		}
 	}
 	clear(w.restored)
-}
-
-// resultsKey is the Writer.Key of the results that rules store. With no Epoch, they are otherwise a client's writes.
-const resultsKey = math.MaxUint64 - 1
-
-// ResultsWriter is their Writer.
-var ResultsWriter = Writer{Key: resultsKey}
-
-// checkSent tells the groups of their sources of the points that clients have written among a rule's statistics. Those that have
-// no source must not pass for the results of deleted points.
-func (s *State) checkSent(w *watch) {
-	maps.DeleteFunc(w.foreign, func(device string, _ []rule.Span) bool { return w.earliestMark(device) == math.MaxInt64 })
-	for _, key := range slices.Sorted(maps.Keys(w.sent)) {
-		if d, before := s.index.devices[key], len(w.given); d != nil {
-			if s.checkResults(w, d, w.sent[key]); len(w.given) > before {
-				w.given[before].Foreign = true
-			}
-		}
-	}
-	clear(w.sent)
 }

@@ -132,6 +132,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	}
 	if s.HeadPoints > before {
 		s.markWrite(w.By)
+		s.noteSentWrite(w.By)
 	}
 	if w.By.Epoch != 0 && !s.restoresMarkers() {
 		s.credit(w.By, s.HeadPoints-before)
