@@ -243,11 +243,12 @@ func (a *Auditor) outlasted(w workingGroup) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	since, restoring := a.unrestored[w.Group]
-	if since = cmp.Or(since, w.Applied); !restoring || w.OldestJob == 0 || w.OldestJob > since {
+	if !restoring {
 		return true
 	}
+	since = cmp.Or(since, w.Applied)
 	a.unrestored[w.Group] = since
-	return false
+	return w.OldestJob == 0 || w.OldestJob > since
 }
 
 func (a *Auditor) auditDue(ctx context.Context) {
@@ -290,7 +291,7 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()
 		return errors.New("the group has two histories, and the leader's may lack files")
 	}
 	a.mu.Lock()
-	since, restoring := a.unrestored[group]
+	_, restoring := a.unrestored[group]
 	limit := auditTimeout << min(a.setbacks[group].timeouts, mostDoublings)
 	a.mu.Unlock()
 	askCtx, cancel := a.cfg.Runtime.WithTimeout(ctx, limit)
@@ -314,7 +315,9 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()
 		}
 		err = cmp.Or(err, failure)
 	}
-	if slices.ContainsFunc(inventory.Missing, func(ref cluster.FileRef) bool { // in its place is a damaged file, or another
+	// A job that began before this start may still count on a copy that the disk has lost. Such jobs end while the files are fetched.
+	outlasted := a.outlasted(workingGroup{Group: group, Applied: inventory.Applied, OldestJob: inventory.OldestJob})
+	if !restoring && slices.ContainsFunc(inventory.Missing, func(ref cluster.FileRef) bool { // in its place is a damaged file, or another
 		_, listed := slices.BinarySearchFunc(has.Sound, ref.ID, cluster.CompareFileIDs)
 		return listed || len(has.Damaged) > 0
 	}) {
@@ -335,15 +338,10 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, leave func()
 	if len(unfetched) > 0 && (a.isRestored(group) || !a.givenUp(ctx, unfetched, inventory)) { // a restored group needs no search
 		return errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory)) // which may make the space
 	}
-	// A job that began before this start may still count on a copy that the disk has lost.
-	since = cmp.Or(since, inventory.Applied)
-	if restoring && inventory.OldestJob != 0 && inventory.OldestJob <= since {
-		a.mu.Lock()
-		a.unrestored[group] = since
-		a.mu.Unlock()
-		a.schedule(group, 0)
-	} else {
+	if outlasted {
 		a.setRestored(group, true)
+	} else {
+		a.schedule(group, 0)
 	}
 	if len(inventory.Missing) > 0 && restoreErr == nil {
 		a.schedule(group, 0) // so that the leader hears that the copies are made

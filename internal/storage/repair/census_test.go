@@ -17,3 +17,12 @@ func TestANodeWaitsForJobsFromBeforeItsStart(t *testing.T) {
 		}
 	}
 }
+
+func TestJobsThatBeginDuringARestoreDoNotProlongIt(t *testing.T) {
+	a := &Auditor{unrestored: map[cluster.GroupID]uint64{7: 0}}
+	for _, w := range []workingGroup{{Group: 7, Applied: 10}, {Group: 7, Applied: 50, OldestJob: 40}} {
+		if !a.outlasted(w) {
+			t.Errorf("at index %d, it waits for the job %d", w.Applied, w.OldestJob)
+		}
+	}
+}
