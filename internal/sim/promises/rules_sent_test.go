@@ -2,12 +2,14 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -160,4 +162,26 @@ func TestARuleErasesOnlyItsOwnStatistics(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestASentStatisticThatEqualsTheRulesOwnFollowsItsPoints(t *testing.T) {
+	t.Parallel()
+	var broken error
+	result := simulate(1, []int{3}, func(r *rig) {
+		r.putHours(1, 2)
+		r.applyRules(hourlyRule)
+		r.settlesAt("a_sum", sumsAt(anHour, 1, 2))
+		r.sendSums(1, 0)
+		r.putHours(0, 1)
+		r.settlesAt("a_sum", sumsAt(anHour, 0, 2))
+		r.deleteRawHours(0, 1)
+		r.Sleep(2 * time.Minute)
+		if broken = r.hasPoints("a_sum", sumsAt(anHour, 1, 2))(); r.hasPoints("a_sum", sumsAt(anHour, 0, 2))() == nil {
+			broken = errors.New("the sum is left")
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "equal_sent_statistic_outlasts_its_points", broken, "the sum is left")
 }
