@@ -58,3 +58,14 @@ The tester gave its copy the new rules of formulas, TLS, wrong clocks, full inde
 | Points loaded for each CPU-second, millions | 5.8, 7.6, 8.0 | 8.7, 7.8, 8.0 |
 
 The costs of rules and retention are in [final results](../final-results.md) and [lost spans](../lost-spans.md).
+
+## Full runs of CI
+
+| Commit | Result |
+|---|---|
+| `572ccc1f` | **Failed,** beside eight builders and testers. Lint and five tests had faults, since fixed. A sign-in in the browser timed out, and three requests got 503 in the history check |
+| `6f63dac0` | Passed |
+| `4c0f113e`, with changes to docs | **Failed.** A node [was not ready in time](../bugs/repair_gives_way_while_unready.md) in the race check, which led to a fix |
+| `d8d7be5b` | **Failed,** and was stopped. The hypervisor was taking 30% of the cores' time just afterwards. A sign-in in the browser timed out, and five writes got 503 in `TestPromisesHoldUnderFaults`, as the control group did not answer for 4 s. Neither is traced, and no test was changed for them |
+
+Two more runs were stopped within minutes, with no failure so far, for a newer commit.
