@@ -60,7 +60,11 @@ func (j *Job) target() target {
 	if j.Size == "large" {
 		return large
 	}
-	return lean
+	t := lean
+	if j.Size == "host" {
+		t.dashboards = allowance{150, 300}
+	}
+	return t
 }
 
 // Job is what all machines of a run agree on.
@@ -72,7 +76,7 @@ type Job struct {
 	Turbines int           `help:"Turbines that have a history, which the dashboards chart."`
 	History  bench.Length  `help:"Length of that history."`
 	Period   time.Duration `default:"32s" help:"Length of a period, which is a multiple of 4 s. Each begins with a burst."`
-	Periods  []string      `placeholder:"NAME[*TIMES]" help:"The periods after the warm-up: healthy, grid, paused, woken, killed, dead, restarted, zone-lost, replay, seal, every-second or all-paused. healthy*2 has twice the dashboards."`
+	Periods  []string      `placeholder:"NAME[*TIMES]" help:"The periods after the warm-up: healthy, grid, slow, two-slow, starved, paused, woken, killed, dead, restarted, zone-lost, replay, seal, every-second or all-paused. healthy*2 has twice the dashboards."`
 	Checks   int           `default:"1" help:"Dashboards that each generator checks, for each class and period."`
 }
 
@@ -135,9 +139,12 @@ func kindOf(p bench.Period) string {
 	return kind
 }
 
-// isFault tells which of the two allowances holds in a period.
-func isFault(p bench.Period) bool {
-	return slices.Contains([]string{"paused", "woken", "killed", "dead", "restarted", "zone-lost"}, kindOf(p))
+// in returns the p99 that is allowed in a period.
+func (a allowance) in(p bench.Period) int {
+	if slices.Contains([]string{"paused", "woken", "killed", "dead", "restarted", "zone-lost"}, kindOf(p)) {
+		return a.inFault
+	}
+	return a.healthy
 }
 
 // period returns the period of a name, in which any fault of one node hits the victim.
@@ -149,7 +156,11 @@ func (j *Job) period(name string, victim int) (p bench.Period, err error) {
 		}
 	}
 	switch kindOf(p) {
-	case "healthy", "woken", "dead", "restarted":
+	case "healthy", "starved", "woken", "dead", "restarted":
+	case "slow", "two-slow":
+		if j.Cores < 2 {
+			return p, fmt.Errorf("period %q needs nodes of two cores or more", name)
+		}
 	case "grid":
 		p.Grid = true
 	case "paused":

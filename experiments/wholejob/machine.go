@@ -280,6 +280,7 @@ func (m *Machine) serve(ctx context.Context, awaitScript func() *bench.Script) e
 		defer stop()
 		var beside sync.WaitGroup
 		beside.Go(func() { n.keepCold(during) })
+		beside.Go(func() { n.lag(during, script) })
 		if m.Profile {
 			beside.Go(func() { n.profile(during, script) })
 		}

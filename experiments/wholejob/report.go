@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -233,20 +234,35 @@ func (all runs) printTargets(out io.Writer) {
 		}
 		judged[p.Name] = true
 		p99 := func(kind string) int { return all.inPeriods(p.Name, is(kind)).Percentile(99) }
-		judge := func(kind string, allowed allowance) {
-			most := allowed.healthy
-			if isFault(p) {
-				most = allowed.inFault
-			}
+		judge := func(kind string, most int) {
 			row(fmt.Sprintf("%s: p99 of %d %s", p.Name, all.inPeriods(p.Name, is(kind)).Count(), kind), fmt.Sprint(p99(kind), " ms"), fmt.Sprint(most, " ms"), p99(kind) <= most)
 		}
-		judge(slices.MaxFunc(first.classes(), func(a, b string) int { return p99(a) - p99(b) }), first.target().dashboards)
-		judge(posts, first.target().posts)
+		judge(all.worstClass(p.Name), all.allowed(p))
+		judge(posts, first.target().posts.in(p))
 		dashboards.Add(all.inPeriods(p.Name, isDashboard))
 		writes.Add(all.inPeriods(p.Name, isWrite))
 	}
 	row("Failed dashboards", fmt.Sprint(dashboards.Failed, " of ", dashboards.Count()), "none", dashboards.Failed == 0)
 	row("Failed writes", fmt.Sprint(writes.Failed, " of ", writes.Count()), "none", writes.Failed == 0)
+}
+
+// worstClass returns the class of dashboards with the highest p99 in the periods of a name.
+func (all runs) worstClass(name string) string {
+	p99 := func(class string) int { return all.inPeriods(name, is(class)).Percentile(99) }
+	return slices.MaxFunc(all[0].classes(), func(a, b string) int { return p99(a) - p99(b) })
+}
+
+// allowed returns the most that the p99 of a period's dashboards may be. Slow nodes may add a quarter to the healthy one.
+func (all runs) allowed(p bench.Period) int {
+	target := all[0].target().dashboards
+	healthy := all.inPeriods("healthy", is(all.worstClass("healthy"))).Percentile(99)
+	switch {
+	case slowNodes[kindOf(p)] > 0:
+		return cmp.Or(healthy, target.healthy) * 5 / 4
+	case p.Load > 1:
+		return max(target.in(p), lean.dashboards.healthy)
+	}
+	return target.in(p)
 }
 
 // backlog returns how long after a period's pause the last post was stored that was due in a second with a p99 of over a second.
