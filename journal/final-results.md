@@ -54,6 +54,5 @@ With a chain and retention, each node asks every group once before an expiry.
 
 - A late point whose intermediate statistic is older than that series' cut-off does not reach the next rule. Its window there is final.
 - The episodes of a silence are not compared when a rule begins, so those of points that were deleted while no rule ran stay.
-- [Points that clients add](bugs/sent_statistics_are_erased.md) to a rule's series are kept only if their group had logged that rule.
 - In a chain of three, a rule that is stopped holds back all of the second measurement, whatever its scope.
 - The count of left-out windows begins again when a device moves or the cluster is restored.

@@ -129,7 +129,9 @@ func (a *action) restoreAll(ctx context.Context, c *archive.Backup, steps stepRe
 	}
 	var run cluster.Restore
 	err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
-		run, err = a.claimCluster(ctx, c, puts)
+		if err = a.AnnounceRules(ctx, puts); err == nil {
+			run, err = a.claimCluster(ctx, c, puts)
+		}
 		return err
 	})
 	if err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -58,6 +59,9 @@ type Config struct {
 	Export     func(context.Context, cluster.Cut, uint64, *chart.Scope, func(series.Series, []int64, []float64) error) error // at a cut and its generation
 	Getenv     func(string) string                                                                                           // has the credentials of a standby
 	Stalled    func() bool                                                                                                   // the node is stuck, or its disk ends no read
+
+	// AnnounceRules comes before some changes of the registry, so that all groups tell what clients send from the results of their rules.
+	AnnounceRules func(context.Context, []*registry.Put) error
 
 	// These tell the cluster from a copy of it elsewhere. Site may be nil.
 	Site  func() uint64

@@ -149,6 +149,9 @@ func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][
 			put.Changes = changesTowards(own, tables[space])
 		}
 		put.SuitVersion(f.Control.Topology())
+		if err := f.AnnounceRules(ctx, []*registry.Put{put}); err != nil {
+			return err
+		}
 		if err := f.putAll(ctx, *put); err != nil {
 			return err
 		}

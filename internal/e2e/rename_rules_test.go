@@ -73,3 +73,38 @@ func TestARenameTellsSentStatisticsFromARulesOwn(t *testing.T) {
 	s.wantText(s.dailySums("T2")(), `"last":[2]`)
 	s.wantText(s.dailySums("T3")(), `"last":[3]`)
 }
+
+// T1's results go to another device, and T3's from a deleted rule to a live one. T4's sum is followed by its point.
+func TestResultsThatAreRenamedWithoutTheirPointsOutlastAChangeOfTheirRule(t *testing.T) {
+	t.Parallel()
+	const others = `rules:
+  - {name: old, store: {series: '{_measurement="legacy"}', every: 1d, functions: sum, into: old}}
+  - {name: hot, alert: {devices: '{_measurement="m"}', when: x > 6, hold: 1m}}`
+	s, day := newSite(t, 1), time.Now().Add(-100*time.Hour).Truncate(24*time.Hour).UnixNano()
+	episodes := func() string { return s.answerTo("/api/v1/aggregate", `{"series": ["hot"], "functions": ["count"]}`) }
+	settle := func() {
+		s.awaitText(func() string { return fmt.Sprint(strings.Contains(s.shardline("rule", "list"), "catching up")) }, "false")
+	}
+	s.write(fmt.Sprintf("m,turbine=T1 x=7 %d\nlegacy,turbine=T3 x=3 %[1]d\nm,turbine=T4 x=4 %[1]d", day))
+	s.shardline("rule", "apply", s.save("rules.yaml", dailyRule))
+	s.shardline("rule", "apply", s.save("others.yaml", others))
+	s.awaitText(s.dailySums("T3"), `"last":[3]`)
+	s.awaitText(episodes, `"count":[2]`)
+	settle()
+
+	s.shardline("rule", "delete", "old")
+	s.shardline("admin", "rename", `{_measurement="old"}`, "--label", "_measurement=days", "--yes")
+	s.shardline("admin", "rename", `{__name__=~"x_sum|hot",turbine="T1"}`, "--label", "turbine=T2", "--yes")
+	s.shardline("admin", "rename", `x_sum{turbine="T4"}`, "--label", "turbine=T5", "--yes")
+	s.shardline("admin", "rename", `x{turbine="T4"}`, "--label", "turbine=T5", "--yes")
+	s.shardline("admin", "delete", `x{turbine=~"T1|T3"}`, "--yes")
+	s.shardline("rule", "apply", s.save("rules.yaml", strings.Replace(dailyRule, "sum", "[sum, min]", 1)))
+	s.shardline("rule", "apply", s.save("others.yaml", strings.Replace(others, "x > 6", "x > 5", 1)))
+	settle()
+	s.wantText(s.dailySums("T2")(), `"last":[7]`)
+	s.wantText(s.dailySums("T3")(), `"last":[3]`)
+	s.wantText(episodes(), `"count":[2]`)
+
+	s.shardline("admin", "delete", "x", "--yes")
+	s.awaitText(s.dailySums("T5"), `"series":[]`)
+}

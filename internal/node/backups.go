@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/storage/space"
@@ -30,7 +31,7 @@ func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk) *backup.Servi
 		},
 		Stalled: func() bool { return n.Stuck() != nil || n.Store.ReadsStalled() },
 		Site:    cfg.Site, Seeds: cfg.Seeds,
-		Getenv: cfg.getenv,
+		Getenv: cfg.getenv, AnnounceRules: func(ctx context.Context, puts []*registry.Put) error { return n.Rules.Announce(ctx, puts) },
 		Export: func(ctx context.Context, cut cluster.Cut, generation uint64, scope *chart.Scope, emit func(series.Series, []int64, []float64) error) error {
 			scope.Snapshot = n.Query.TokenOf(cut, generation)
 			return n.Query.Export(access.With(ctx, access.Unlimited), scope, func(string) error { return nil }, emit)

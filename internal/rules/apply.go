@@ -15,6 +15,8 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
+const unchanged = "unchanged" // a rule.Applied.Change
+
 // Apply stores all rules of a file, or none.
 func (s *Service) Apply(ctx context.Context, req *rule.Application) ([]rule.Applied, error) {
 	caller, err := access.From(ctx)
@@ -25,6 +27,7 @@ func (s *Service) Apply(ctx context.Context, req *rule.Application) ([]rule.Appl
 	if err != nil {
 		return nil, err
 	}
+	var announced []*program
 	for {
 		c, err := s.readCatalog(ctx)
 		if err != nil {
@@ -43,6 +46,13 @@ func (s *Service) Apply(ctx context.Context, req *rule.Application) ([]rule.Appl
 		}
 		if req.DryRun {
 			return results, s.try(ctx, programs, results)
+		}
+		if more := unannounced(programs, results, announced); len(more) > 0 {
+			if err := s.announce(ctx, more); err != nil {
+				return nil, err
+			}
+			announced = append(announced, more...)
+			continue // so each point in their series is either found by admit, or recorded as sent
 		}
 		var changed []rule.Rule
 		for _, p := range programs {
@@ -167,7 +177,7 @@ func (s *Service) succeed(old *program, r rule.Rule, caller *access.Caller) (_ r
 	}
 	if reflect.DeepEqual(old.Alert, r.Alert) && reflect.DeepEqual(old.Store, r.Store) {
 		if r.Changed = old.Changed; old.Notify == r.Notify && old.Owner.Name == r.Owner.Name && old.Revocation == r.Revocation {
-			return r, "unchanged"
+			return r, unchanged
 		}
 	}
 	return r, "replaced"

@@ -26,7 +26,8 @@ type catalog struct {
 	inUse                 cluster.Version
 	revoked               map[string]bool
 
-	programs []*program // by name
+	programs []*program  // by name
+	outputs  []rule.Spec // of all those, from cluster.Version8
 
 	alerts     []selector.Alert         // all names that may have episodes
 	knownSince map[string]time.Duration // when this node first read each of those
@@ -117,6 +118,9 @@ func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 			return nil, fmt.Errorf("the rule %s cannot be read: %w", it.Key, err)
 		}
 		c.programs = append(c.programs, compile(&r, t))
+	}
+	if t.Has(cluster.Version8) {
+		c.outputs = outputsOf(c.programs...)
 	}
 	slices.SortFunc(c.programs, func(a, b *program) int { return cmp.Compare(a.Name, b.Name) })
 	if c.revoked, err = s.findRevoked(ctx, c.programs); err != nil {

@@ -23,7 +23,7 @@ type finality struct {
 	afterAll times
 	// In unrecorded times, points may have been lost before there was a record. A rule erases no statistic there.
 	unrecorded times
-	// At sent times, clients have written statistics for windows that have no points. A rule erases none there.
+	// At sent times, others have brought results that have no points. A rule erases none there.
 	sent times
 	// Where final times end and no episode goes on, a stored one that is still open gets its end.
 	closings []int64

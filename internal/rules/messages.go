@@ -44,7 +44,10 @@ type handOverRequest struct {
 
 // The rest need cluster.Version8.
 
-type watchRequest struct{ Group cluster.GroupID }
+type watchRequest struct {
+	Group  cluster.GroupID
+	Claims []rule.Spec // if there are any, it logs only those
+}
 
 type unstoredRequest struct {
 	Group   cluster.GroupID

@@ -149,13 +149,10 @@ func (s *Service) Watch(ctx context.Context, w home.Watcher) error {
 
 // logWatches brings a group's watches in line with a catalog. A deleted rule keeps its own until its alerts have closed.
 func (s *Service) logWatches(ctx context.Context, w home.Watcher, c *catalog) error {
-	entry, logged, same := &state.Watch{Version: c.version}, w.State.Watches(), true
+	entry, logged, same := &state.Watch{Version: c.version, Claims: c.outputs}, w.State.Watches(), true
 	for _, p := range c.programs {
 		at := slices.IndexFunc(logged, func(sum state.WatchSummary) bool { return sum.Spec.Name == p.Name })
 		if s.isIdle() || p.Lapsed || p.Deleted && (at < 0 || logged[at].Open+logged[at].Ended == 0) {
-			if !s.isIdle() && p.spec.IsCurrent() && p.spec.Every > 0 {
-				entry.Claims = append(entry.Claims, p.spec)
-			}
 			continue
 		}
 		entry.Specs, same = append(entry.Specs, p.spec), same && at >= 0 && logged[at].Spec.ID == p.spec.ID

@@ -190,7 +190,7 @@ func (r *round) awaitReaders(ctx context.Context, results []result) error {
 	slices.Sort(groups)
 	groups = slices.DeleteFunc(slices.Compact(groups), func(g cluster.GroupID) bool { return told.groups[g] })
 	err := sched.Each(r.Runtime, len(groups), surveyWidth, func(i int) error {
-		_, err := route.Call(ctx, r.Control.Router(), groups[i], watchMethod, &watchRequest{groups[i]})
+		_, err := route.Call(ctx, r.Control.Router(), groups[i], watchMethod, &watchRequest{Group: groups[i]})
 		return err
 	})
 	for i := 0; i < len(groups) && err == nil; i++ {
@@ -210,5 +210,11 @@ func (s *Service) serveWatch(ctx context.Context, req *watchRequest) (*rpc.Empty
 	if err != nil {
 		return nil, err
 	}
-	return new(rpc.Empty), s.Watch(ctx, w)
+	if len(req.Claims) == 0 {
+		return new(rpc.Empty), s.Watch(ctx, w)
+	}
+	if err := w.KeepLosses(ctx); err != nil || w.State.HasClaims(req.Claims) {
+		return new(rpc.Empty), err
+	}
+	return new(rpc.Empty), w.Commit(ctx, &state.Watch{Claims: req.Claims, OnlyClaims: true})
 }

@@ -15,6 +15,6 @@ Covers: backup_just_after_sent_means, mean_sent_at_once_is_erased
 
 **The cost.** A loss takes 24 more bytes, and each span 16. Once a group has had a rule for statistics, a write looks up the measurement of each device. A comparison that finds a difference makes one more read. None of that was timed.
 
-**Left,** from reading the code. A group notices nothing in the moment before it has logged the rule, as after an apply or a restore. Points that go straight into files count by the bounds of their runs, so the rule's own statistics between them outlast a delete of their points.
+**Later.** A group noticed nothing in the moment before it had logged the rule, as after an apply or a restore. Now all groups [log it first](../sent-results.md), which `TestAStatisticThatIsSentJustAfterItsRuleIsKept` and `TestAStatisticThatIsSentJustAfterARestoreIsKept` show.
 
 **Tests.** `TestARuleErasesOnlyItsOwnStatistics`, `TestARuleKeepsTheStatisticsThatOthersSentWhileItWasDeleted`, `TestStatisticsThatOthersSentOutlastARestoreOrAPromotion` and `TestARenameTellsSentStatisticsFromARulesOwn`.

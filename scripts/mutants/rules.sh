@@ -43,4 +43,7 @@ mutant rules-version7 storage/state/watch.go '(w.spec.IsCurrent() || s.owns(r.de
 mutant rules-adopt rules/statistics.go '!r.Adopted' 'false' ./internal/sim/promises -run TestAnUpgradeKeepsTheStatistics
 mutant rules-sent storage/state/write.go 's.noteSentWrite(w.By)' '' ./internal/sim/promises -run TestARuleThatBeginsAnewKeeps
 mutant rules-reclaim rules/sent.go 'Reclaims: true' 'Reclaims: false' ./internal/sim/promises -run TestStatisticsThatOthersSentHoldUpNoOtherRule
+mutant rules-check-sent storage/state/watch_sent.go 's.checkSent(r, spans)' '' ./internal/sim/promises -run TestASentStatisticThatEquals
+mutant rules-announce rules/sent.go 'len(outputs) == 0 ||' 'true ||' ./internal/sim/promises -run TestAStatisticThatIsSentJustAfter
+mutant rules-renamed storage/leaders/rename.go '!slices.Equal(sources, renamed(lineage.Sources(old.Series), selectors, renaming))' 'renamed(lineage.Sources(old.Series), selectors, renaming) == nil && len(lineage.Sources(old.Series)) == 0' ./internal/e2e -run RenamedWithoutTheirPoints
 mutant rules-chain-device storage/state/watch_hold.go ', w.wait.from(r.device.key))' ')' "${chain[@]}"

@@ -2,14 +2,12 @@ package promises
 
 import (
 	"context"
-	"errors"
 	"io"
 	"maps"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -103,7 +101,6 @@ func TestARestoredClusterNoticesTheStatisticsSentToADeletedRule(t *testing.T) {
 		r.deleteHourlyRule()
 		h.backUp(r, false)
 	}, func(r *rig) {
-		r.Sleep(10 * time.Second)
 		r.sendSums(1, 0)
 		r.applyRules(hourlyRule)
 		r.settlesAt("a_sum", sumsAt(anHour, 0, 2))
@@ -165,23 +162,41 @@ func TestARuleErasesOnlyItsOwnStatistics(t *testing.T) {
 }
 
 func TestASentStatisticThatEqualsTheRulesOwnFollowsItsPoints(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.putHours(1, 3)
+		r.applyRules(hourlyRule)
+		r.settlesAt("a_sum", sumsAt(anHour, 1, 3))
+		r.sendSums(1, 0) // before its points
+		r.putHours(0, 1)
+		r.settlesAt("a_sum", sumsAt(anHour, 0, 3))
+		r.replaceSum(1, 2) // and after them
+		r.settlesAt("a_sum", sumsAt(anHour, 0, 3))
+		r.deleteRawHours(0, 1)
+		r.deleteRawHours(2, 3)
+		r.settlesAt("a_sum", sumsAt(anHour, 1, 2))
+	})
+}
+
+func TestAStatisticThatIsSentJustAfterItsRuleIsKept(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		r.putHours(1, 2)
+		r.applyRules(hourlyRule)
+		r.sendSums(1, 0)
+		r.Sleep(time.Minute)
+		r.settlesAt("a_sum", sumsAt(anHour, 0, 2))
+	})
+}
+
+func TestAStatisticThatIsSentJustAfterARestoreIsKept(t *testing.T) {
 	t.Parallel()
-	var broken error
-	result := simulate(1, []int{3}, func(r *rig) {
+	afterBackups(t, func(h *storeHistory, r *rig) {
 		r.putHours(1, 2)
 		r.applyRules(hourlyRule)
 		r.settlesAt("a_sum", sumsAt(anHour, 1, 2))
+		h.backUp(r, false)
+	}, func(r *rig) {
 		r.sendSums(1, 0)
-		r.putHours(0, 1)
+		r.Sleep(time.Minute)
 		r.settlesAt("a_sum", sumsAt(anHour, 0, 2))
-		r.deleteRawHours(0, 1)
-		r.Sleep(2 * time.Minute)
-		if broken = r.hasPoints("a_sum", sumsAt(anHour, 1, 2))(); r.hasPoints("a_sum", sumsAt(anHour, 0, 2))() == nil {
-			broken = errors.New("the sum is left")
-		}
 	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "equal_sent_statistic_outlasts_its_points", broken, "the sum is left")
 }

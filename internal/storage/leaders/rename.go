@@ -1,6 +1,7 @@
 package leaders
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -94,21 +95,43 @@ func (c *Client) onlyDue(ctx context.Context, cut cluster.Cut, pick SparedReques
 	return due, err
 }
 
-// sentByRenaming is for the series that are no results, and get the names of some. No rule has written their points.
+// sentByRenaming is for the series that get the name of a result, and whose sources do not come along. No rule has worked out their
+// points from those of the new name's source.
 func (c *Client) sentByRenaming(ctx context.Context, cut cluster.Cut, pick SparedRequest, renaming series.Renaming, lineage *rule.Lineage) (all []retention.Lost, _ error) {
 	if lineage.Empty() {
 		return nil, nil
 	}
+	selectors, err := selector.ParseAll(pick.Selectors)
+	if err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
+	}
 	records, err := c.ReadLost(ctx, cut, LostRequest{Selectors: pick.Selectors, Devices: pick.Devices, First: pick.First, Last: pick.Last, AllSent: true})
 	for _, old := range records {
-		if len(old.Sent) == 0 || len(lineage.Sources(old.Series)) > 0 {
+		to, err := renaming.Apply(old.Series)
+		if err != nil || len(old.Sent) == 0 || to == old.Series {
 			continue
 		}
-		if to, err := renaming.Apply(old.Series); err == nil && len(lineage.Sources(to)) > 0 {
+		if sources := lineage.Sources(to); len(sources) > 0 && !slices.Equal(sources, renamed(lineage.Sources(old.Series), selectors, renaming)) {
 			all = append(all, retention.Lost{Series: to, Sent: old.Sent})
 		}
 	}
 	return all, err
+}
+
+// renamed returns the new names of some series, or nil unless the selectors pick all.
+func renamed(names []series.Series, selectors []selector.Selector, renaming series.Renaming) (all []series.Series) {
+	for _, name := range names {
+		to, err := renaming.Apply(series.Series{Name: cmp.Or(name.Name, "any"), Device: name.Device})
+		if err != nil || !slices.ContainsFunc(selectors, func(sel selector.Selector) bool { return sel.Matches(name) }) {
+			return nil
+		}
+		if name.Name == "" { // it stands for all fields
+			to.Name = ""
+		}
+		all = append(all, to)
+	}
+	slices.SortFunc(all, series.Compare)
+	return all
 }
 
 // lostOfSources is for the results of rules that a step renames. They stay final if the sources of their new names have lost what
@@ -212,6 +235,15 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 		}
 		copies.Lost = append(copies.Lost, lost)
 	}
+	lineage, err := c.ReadLineage(ctx)
+	if err != nil {
+		return 0, err
+	}
+	sent, err := c.sentByRenaming(ctx, cut, pick, renaming, lineage) // again, so that rules compare the copies
+	if err != nil {
+		return 0, err
+	}
+	copies.Lost = append(copies.Lost, sent...)
 	if err := c.Bestow(ctx, copies, cut); err != nil {
 		return 0, err
 	}

@@ -230,8 +230,8 @@ func (s *State) changesLoss(given retention.Lost, e *Bestow) bool {
 	if given.Unnamed() {
 		return !s.losses.unnamed.with(given, e.Mirror).equal(s.losses.unnamed)
 	}
-	_, own, next := s.givenLoss(given, e)
-	return !next.SameTimes(own)
+	r, own, next := s.givenLoss(given, e)
+	return !next.SameTimes(own) || s.asksCheck(r, given, e)
 }
 
 func (s *State) bestowLosses(e *Bestow) {
@@ -244,7 +244,11 @@ func (s *State) bestowLosses(e *Bestow) {
 			s.losses.unnamed = s.losses.unnamed.with(given, e.Mirror)
 			continue
 		}
-		switch r, own, next := s.givenLoss(given, e); {
+		r, own, next := s.givenLoss(given, e)
+		if s.asksCheck(r, given, e) {
+			s.checkSent(r, given.Sent)
+		}
+		switch {
 		case next.SameTimes(own):
 		case r == nil:
 			s.losses.keepByName(next, s.Applied)

@@ -135,7 +135,7 @@ func (ws *watches) settle() {
 }
 
 func (ws *watches) stored() *storedWatches {
-	if ws.version == 0 {
+	if ws.version == 0 && len(ws.claims) == 0 {
 		return nil
 	}
 	stored := &storedWatches{Version: ws.version, Beat: ws.beat, Outages: ws.outages, Untold: ws.untold, Claims: ws.claims}
@@ -159,6 +159,10 @@ func watchesOf(stored *storedWatches, index uint64) (ws watches) {
 
 func (e *Watch) apply(s *State, _ []byte) *Result {
 	ws := &s.watches
+	if e.OnlyClaims {
+		ws.claim(e.Claims, math.MaxInt)
+		return &Result{}
+	}
 	isOlder := func(spec rule.Spec) bool { return !spec.IsCurrent() && len(ws.all) > 0 && ws.all[0].spec.IsCurrent() }
 	if e.Version < ws.version || slices.ContainsFunc(e.Specs, isOlder) {
 		return &Result{Stale: true}
@@ -188,7 +192,7 @@ func (e *Watch) apply(s *State, _ []byte) *Result {
 		}
 	}
 	ws.version, ws.all = e.Version, all
-	ws.claim(slices.Concat(e.Claims, e.Specs))
+	ws.claim(slices.Concat(e.Claims, e.Specs), len(e.Claims)+len(e.Specs)+maxClaims)
 	ws.settle()
 	return &Result{}
 }

@@ -17,8 +17,10 @@ const (
 type Watch struct {
 	Version uint64 // of the registry's table; an earlier one does nothing
 	Specs   []rule.Spec
-	// Claims are the rules for statistics that do not run. They need cluster.Version8.
+	// Claims say where rules have stored statistics, or are about to. They need cluster.Version8.
 	Claims []rule.Spec
+	// OnlyClaims leaves the watches as they are.
+	OnlyClaims bool
 }
 
 // Evaluate ends and begins rounds of those rules.

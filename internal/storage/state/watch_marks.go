@@ -33,7 +33,7 @@ func (s *State) markerOf(by Writer) func(d *device, first, last int64) {
 	return func(d *device, first, last int64) {
 		s.mark(d, first, last)
 		for _, w := range s.watches.all {
-			if w.round != 0 && w.mayWriteTo(d) {
+			if w.checksResultsOn(d) {
 				w.restored.Add(d.key, rule.Including(first, last))
 			}
 		}

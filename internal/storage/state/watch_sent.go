@@ -14,7 +14,7 @@ import (
 // A rule erases its statistics whose points are gone, and must tell those from the ones that clients have sent. So the entry that
 // writes a client's points to a series of statistics adds their times to its record, as retention.Lost.Sent.
 
-// maxClaims is how many definitions of statistics the group remembers, unless it has more rules.
+// maxClaims is how many definitions of statistics the group remembers, besides those of its rules.
 const maxClaims = 256
 
 // ResultsWriter is the Writer of the results that rules store, and of a rename's copies, which bring their own record.
@@ -25,14 +25,14 @@ var ResultsWriter = Writer{Key: math.MaxUint64 - 1}
 func (w Writer) IsSender() bool { return w == Writer{} }
 
 // claim remembers where some rules store statistics. That outlasts a definition, which may be applied again.
-func (ws *watches) claim(specs []rule.Spec) {
+func (ws *watches) claim(specs []rule.Spec, most int) {
 	claims := slices.Clone(ws.claims)
 	for _, spec := range specs {
 		if spec.IsCurrent() && spec.Every > 0 {
 			claims = append(slices.DeleteFunc(claims, writesAs(spec)), rule.Spec{Every: spec.Every, Writes: spec.Writes})
 		}
 	}
-	ws.claims = claims[max(0, len(claims)-max(maxClaims, len(specs))):]
+	ws.claims = claims[max(0, len(claims)-most):]
 }
 
 func writesAs(spec rule.Spec) func(rule.Spec) bool {
@@ -139,5 +139,21 @@ func (s *State) noteSentFiles(files []manifest.Built) {
 func (s *State) noteSent(r *record, spans retention.Spans) {
 	if len(spans) > 0 {
 		s.setLost(r, united(s.lostNow(r), retention.Lost{Sent: spans}))
+		s.checkSent(r, spans)
 	}
+}
+
+// checkSent has rules compare the results at some sent times, and so take back those that have points.
+func (s *State) checkSent(r *record, sent retention.Spans) {
+	for _, w := range s.watches.all {
+		for i := 0; i < len(sent) && w.checksResultsOn(r.device); i++ {
+			w.restored.Add(r.device.key, rule.Including(sent[i].First, sent[i].Last))
+		}
+	}
+}
+
+// asksCheck reports whether a record that an entry brings needs checkSent, even if the series has it already.
+func (s *State) asksCheck(r *record, given retention.Lost, e *Bestow) bool {
+	return r != nil && len(given.Sent) > 0 && !e.Reclaims && !e.By.Copies() &&
+		slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.checksResultsOn(r.device) })
 }
