@@ -44,7 +44,7 @@ var (
 	period   = flag.Duration("period", 20*time.Second, "of each load")
 	warmUp   = flag.Duration("warm-up", time.Minute, "before the first")
 	patience = flag.Duration("patience", 24*time.Hour, "after which the trials begin, though the cluster is not at rest")
-	trials   = flag.String("trials", "disks,cold,boards,capacity,popular,repair", "which to run; boards needs one host")
+	trials   = flag.String("trials", "disks,cold,boards,capacity,popular,repair", "which to run; boards needs one host, and so do burst and classes, which go alone")
 )
 
 const deadAfter = 30 * time.Second
@@ -77,10 +77,12 @@ func report(trial, format string, args ...any) {
 
 func main() {
 	flag.Parse()
-	if *dir == "" || flag.NArg() != 1 || *farms < 1 || *farms < 20 && (wanted("boards") || wanted("capacity")) {
+	if *dir == "" || flag.NArg() < 1 || *farms < 1 || *farms < 20 && (wanted("boards") || wanted("capacity")) {
 		log.Fatal("usage: cells -dir DIR PROGRAM; see -help")
 	}
-	if _, absent := os.Stat(*dir); *machines == "" {
+	if _, absent := os.Stat(*dir); wanted("burst") || wanted("classes") {
+		rushOneFarm(absent != nil)
+	} else if *machines == "" {
 		onOneHost(absent != nil)
 	} else {
 		onAMachine(absent != nil)
