@@ -40,3 +40,11 @@ func Append[T any](s, more []T) []T {
 //
 //go:noinline
 func appendStep[T any](s, more []T) []T { return append(s, more...) }
+
+// Supply has the machine supply new memory now, where Go can interrupt that and no lock waits for it: see Grow. It spoils the bytes.
+func Supply(memory []byte) {
+	const pageBytes = 4 << 10
+	for i := 0; i < len(memory); i += pageBytes {
+		memory[i] = 0
+	}
+}

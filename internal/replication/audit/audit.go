@@ -32,10 +32,14 @@ func (r *Record) Forget() { r.differsAt.Store(0) }
 // It alone may be called while an entry is applied.
 func (r *Record) DiffersAt() uint64 { return r.differsAt.Load() }
 
-// Add returns a hash that also covers one more MessagePack value.
-func Add(sum uint64, value []byte) uint64 {
-	h, _ := hashValue(value)
-	return mix(sum, h)
+// Add returns a hash that also covers some more MessagePack values.
+func Add(sum uint64, values []byte) uint64 {
+	for len(values) > 0 {
+		var h uint64
+		h, values = hashValue(values)
+		sum = mix(sum, h)
+	}
+	return sum
 }
 
 // hashValue hashes the MessagePack value at the start of data, which must be well formed. A value that is zero or

@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -27,8 +26,6 @@ const (
 	bufferedPerEntry = 128
 	// A checkpoint is replaced at usualAge, unless the state is mostly buffered. longestAge is more than any data is buffered for.
 	usualAge, longestAge = 5 * time.Minute, 15 * time.Minute
-	// slowCheckpointBytes take about a millisecond to encode.
-	slowCheckpointBytes = 256 << 10
 	// gapPatience is how long a checkpoint that is due waits for a moment at which no proposal would wait behind it.
 	gapPatience = 500 * time.Millisecond
 )
@@ -37,7 +34,6 @@ const (
 type checkpoints struct {
 	growth
 	notDueAt          time.Duration // when none was last due
-	snapshotting      atomic.Bool   // the applier has a large checkpoint to encode
 	checkpointAt      time.Duration
 	checkpointRetry   time.Duration // after one that found no space
 	checkpointing     bool
@@ -122,12 +118,6 @@ func (h *Host) Secure(group cluster.GroupID, index uint64) bool {
 	return secure && (err == nil || h.ctx.Err() == nil)
 }
 
-// Snapshotting reports whether an entry of a group would now wait for a large checkpoint to be encoded.
-func (h *Host) Snapshotting(group cluster.GroupID) bool {
-	r, err := h.replica(group)
-	return err == nil && r.snapshotting.Load()
-}
-
 // securePause is the least age of a checkpoint that Secure has replaced.
 func (r *replica) securePause(size int64) time.Duration {
 	if r.host.short != nil && r.host.short() {
@@ -145,7 +135,6 @@ func (r *replica) tickCheckpoints(now time.Duration) {
 	if due && inGap && r.host.checkpointJobs.Load() < maxCheckpointJobs {
 		r.host.checkpointJobs.Add(1)
 		r.checkpointing = true
-		r.snapshotting.Store(r.lastingBytes+r.buffered >= slowCheckpointBytes)
 		r.queueTask(task{checkpoint: true})
 	}
 	if r.arriving != nil && !r.arriving.storing && now > r.arriving.heard+chunkLimit {
@@ -174,14 +163,24 @@ func (r *replica) unneededIndex(now time.Duration) uint64 {
 	return slices.Min(append([]uint64{index}, r.sending...))
 }
 
-// takeCheckpoint runs on the applier, and leaves the writing to another goroutine.
-func (r *replica) takeCheckpoint() {
+// freeze calls the state machine, so it belongs on the applier.
+func (r *replica) freeze() (snapshot func() []byte) {
+	if f, ok := r.sm.(Freezing); ok {
+		return f.Freeze()
+	}
 	data := r.sm.Snapshot()
-	r.snapshotting.Store(false)
+	return func() []byte { return data }
+}
+
+// takeCheckpoint runs on the applier, and leaves the rest to another goroutine.
+func (r *replica) takeCheckpoint() {
+	snapshot := r.freeze()
 	r.do(func() {
-		cp := raftlog.Checkpoint{Position: r.applied, Members: r.members}
-		r.restartCount(len(data), r.buffered)
+		cp, buffered := raftlog.Checkpoint{Position: r.applied, Members: r.members}, r.buffered
+		r.sinceBytes, r.sinceEntries, r.checkpointAt = 0, 0, r.host.rt.Now()
 		r.spawn(func() {
+			data := snapshot()
+			r.do(func() { r.lastingBytes = max(int64(len(data))-buffered, 0) })
 			switch err := r.host.disk.WriteCheckpoint(r.group, cp, data); {
 			case err == nil:
 				r.do(func() { r.adoptCheckpoint(cp) })
@@ -217,7 +216,6 @@ func (r *replica) adoptCheckpoint(cp raftlog.Checkpoint) {
 func (r *replica) endCheckpoint() {
 	if r.checkpointing {
 		r.checkpointing = false
-		r.snapshotting.Store(false)
 		r.host.checkpointJobs.Add(-1)
 	}
 }

@@ -41,6 +41,12 @@ type Buffering interface {
 	BufferedBytes() int64
 }
 
+// Freezing is a StateMachine whose entries need not wait for its checkpoints.
+type Freezing interface {
+	// Freeze returns a function that gives what Snapshot would now. That is called at most once, beside any other calls.
+	Freeze() (snapshot func() []byte)
+}
+
 // Config is what a Host runs on.
 type Config struct {
 	Runtime sched.Runtime

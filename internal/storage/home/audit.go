@@ -24,13 +24,26 @@ func (r *replica) auditDue() bool {
 }
 
 func (r *replica) audit(ctx context.Context) error {
-	index, result, err := r.propose(ctx, &state.Audit{}, nil)
+	index, _, err := r.propose(ctx, &state.Audit{}, nil)
 	if err != nil {
 		return err
 	}
 	r.auditor.index, r.auditor.at = index, r.svc.Runtime.Now()
-	_, _, err = r.propose(ctx, &state.Compare{Index: index, Hash: result.Hash}, nil)
+	if err := r.hash(ctx); err != nil {
+		return err
+	}
+	if hash, ok := r.state.HashAt(index); ok { // else another leader has come
+		_, _, err = r.propose(ctx, &state.Compare{Index: index, Hash: hash}, nil)
+	}
 	return err
+}
+
+// hash runs on every replica.
+func (r *replica) hash(ctx context.Context) error {
+	for more := true; more && ctx.Err() == nil; {
+		r.svc.Turns.Chore(func() { more = r.state.Hash() })
+	}
+	return ctx.Err()
 }
 
 // DiffersAt returns the log index at which this node's replica last differed from its leader, or zero if it agreed.

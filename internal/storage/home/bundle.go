@@ -78,7 +78,7 @@ func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []b
 // isPausing reports whether a group's next entry would wait for a walk through all its series.
 func (s *Service) isPausing(group cluster.GroupID) bool {
 	r, err := s.leader(group)
-	return err == nil && (r.loggedSeals.Load() > 0 || s.Host.Snapshotting(group))
+	return err == nil && r.loggedSeals.Load() > 0
 }
 
 func (s *Service) writeAlone(ctx context.Context, d *delivery) (err error) {

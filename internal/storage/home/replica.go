@@ -21,6 +21,7 @@ type replica struct {
 
 	sealer    sealer
 	planner   chore
+	hasher    chore
 	compactor chore
 	upkeep    *upkeep.Scheduler
 	keeper    keeper
@@ -57,7 +58,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 	r := &replica{svc: s, group: group, state: state.New(group)}
 	r.sealer.turn = sched.NewSlots(1)
 	r.upkeep = s.upkeep.Schedule(group, r.state, r.merge)
-	r.state.SealBegun, r.state.Fetch, r.state.FetchForWrite = s.wake, s.fetchForChore, s.fetchForWrite
+	r.state.WalkBegun, r.state.Fetch, r.state.FetchForWrite = s.wake, s.fetchForChore, s.fetchForWrite
 	r.state.Clock = s.Runtime
 	r.initRepairs()
 	return r
@@ -66,6 +67,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 // patrol starts the chores that are due. It does not block.
 func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
+	r.start(ctx, &r.hasher, "hash the state", r.state.Unhashed, r.hash)
 	r.dropOrphanedSteps(ctx)
 	r.heedRenewals()
 	if _, err := r.svc.leader(r.group); err != nil { // the entries of one that is behind the cut would hide that

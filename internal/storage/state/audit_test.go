@@ -21,8 +21,13 @@ func TestAnAuditFindsAReplicaThatDiffers(t *testing.T) {
 			return leader.apply(e, rest)
 		}
 		audit := func() {
-			hash := both(&Audit{}, nil).Hash
+			both(&Audit{}, nil)
+			for leader.Hash() {
+			}
+			hash, _ := leader.HashAt(leader.Applied)
 			both(&Compare{Index: leader.Applied, Hash: hash}, nil)
+			for follower.Hash() {
+			}
 		}
 		both(&Write{ID: WriteID{Low: 1}}, fleetPart(3, 2, 5).Data)
 		harm(follower.State)

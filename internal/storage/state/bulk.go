@@ -24,7 +24,7 @@ func (b *Begin) apply(s *State, _ []byte) *Result {
 	}
 	if b.Seal {
 		s.sealPlan.Store(newSealPlan(s.Applied, b.Only))
-		s.SealBegun.Notify()
+		s.WalkBegun.Notify()
 	}
 	return result
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -34,10 +35,21 @@ func copyPrefix(clusterID uint64, group cluster.GroupID) []byte {
 
 // EncodeCopy returns the file for a Copy, and its Index.
 func (s *State) EncodeCopy(clusterID uint64) (data []byte, index uint64) {
-	s.mu.RLock()
-	data, index = s.encode(append([]byte(snapshotMagic), snapshotVersion), nil), s.Applied
-	s.mu.RUnlock()
-	return append(copyPrefix(clusterID, s.group), s2.Encode(nil, data)...), index
+	f := s.freeze(false)
+	return appendCompressed(copyPrefix(clusterID, s.group), s.encode(f)), f.applied
+}
+
+// appendCompressed makes one block of S2 from several, as s2.ConcatBlocks does. Go cannot interrupt the encoder: see buffers.Grow.
+func appendCompressed(dst, data []byte) []byte {
+	const stepBytes = 1 << 20
+	dst = binary.AppendUvarint(dst, uint64(len(data)))
+	room := make([]byte, s2.MaxEncodedLen(min(len(data), stepBytes)))
+	for step := range slices.Chunk(data, stepBytes) {
+		block := s2.Encode(room, step)
+		_, lengthSize := binary.Uvarint(block)
+		dst = buffers.Append(doubled(dst), block[lengthSize:])
+	}
+	return dst
 }
 
 func (e *Copy) apply(s *State, _ []byte) *Result {

@@ -196,7 +196,9 @@ type Fence struct {
 }
 
 // Audit has each replica hash its state.
-type Audit struct{}
+type Audit struct {
+	frozen *frozen
+}
 
 // Compare brings the leader's hash from the Audit at Index.
 type Compare struct{ Index, Hash uint64 }

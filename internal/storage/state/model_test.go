@@ -86,6 +86,7 @@ type world struct {
 	layouts    map[uint64]uint64 // an index, and the layout of some read of it
 
 	twin      *State // a replica that never restarts
+	thawing   thawing
 	manifests map[cluster.FileID][]byte
 	busy      bool // jobs go on during each fetch of a manifest
 	fetches   int
@@ -94,6 +95,7 @@ type world struct {
 func (w *world) apply(e Entry, rest []byte) *Result {
 	w.index++
 	if w.twin != nil {
+		w.thawing.check(w.t, w.twin)
 		w.twin.Apply(w.index, w.term, Encode(e, rest))
 	}
 	return w.s.Apply(w.index, w.term, Encode(e, rest)).(*Result)

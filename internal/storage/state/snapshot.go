@@ -20,17 +20,28 @@ const (
 )
 
 // Snapshot encodes the state. The checkpoint file that stores it adds the checksum.
-func (s *State) Snapshot() []byte {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.encode(append([]byte(snapshotMagic), snapshotVersion), nil)
+func (s *State) Snapshot() []byte { return s.Freeze()() }
+
+// Freeze implements consensus.Freezing.
+func (s *State) Freeze() (snapshot func() []byte) {
+	f := s.freeze(false)
+	return func() []byte { return s.encode(f) }
 }
 
-// encode appends the header and then each series. For a hash, take is given each, and returns the buffer for the next.
-func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
+// encode returns the header and then each series.
+func (s *State) encode(f *frozen) []byte {
+	data := f.appendHeader(append([]byte(snapshotMagic), snapshotVersion), f.size+f.stepRoom())
+	for more := true; more; {
+		data, more = s.appendSeries(data, f)
+	}
+	return data
+}
+
+// header leaves out the Gaps.
+func (s *State) header() *storedState {
 	header := storedState{
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
-		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
+		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(),
 		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
 		DeleteIDs: s.deleteIDs.stored(), Restoring: s.restoring, Splits: s.splits, Origin: s.origin,
 		SpentIDs: s.deleteIDs.spent, Retypings: s.retypings.stored(), Sparings: s.sparings.stored(),
@@ -50,31 +61,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 	header.Watches = s.watches.stored()
 	s.strings.storeIn(&header)
 	header.Losses = s.losses.stored()
-	if take == nil {
-		take = func(data []byte) []byte { return data }
-		data = slices.Grow(data, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
-	} else {
-		header.Counters.LatePoints = 0 // it only hastens seals, and a restored replica counts fewer
-	}
-	data, _ = header.MarshalMsg(data)
-	data = take(data)
-	var (
-		lastDevice *device
-		rows       []byte
-	)
-	for r := range s.eachSeries {
-		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.Own(), Type: uint8(r.kind)}
-		if !stored.SameDevice {
-			lastDevice, stored.Device = r.device, r.device.key
-		}
-		if ro := r.endsRoster(); ro != nil {
-			rows = ro.rows.Append(rows[:0])
-			stored.Rows = rows
-		}
-		data, _ = stored.MarshalMsg(data)
-		data = take(data)
-	}
-	return data
+	return &header
 }
 
 // Restore replaces the state with a snapshot that was taken at index. Empty data is the initial state.

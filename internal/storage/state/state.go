@@ -74,13 +74,16 @@ type State struct {
 
 	renewals renewals
 
-	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
-	SealBegun sched.Signal
+	// WalkBegun, if set before the first entry, is notified when PlanSeal or Hash has work.
+	WalkBegun sched.Signal
 	sealPlan  atomic.Pointer[sealPlan] // of an open job; not replicated
 
 	progress *atomic.Uint64 // counts the series and files that steps which visit them all have come to
 
-	audited audit.Record
+	freezer  freezer
+	audited  audit.Record
+	auditing *auditing                // the last audit
+	unhashed atomic.Pointer[auditing] // the same, until its hash is in that record
 
 	late map[*device]int64 // where the LatePoints are; a restored replica knows only the newer ones
 
@@ -107,6 +110,8 @@ func (s *State) reset() {
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
 	s.late = nil
+	s.freezer.open, s.auditing = nil, nil // no entry will change the old series
+	s.unhashed.Store(nil)
 	s.audited.Forget()
 	s.restores++
 }
@@ -144,7 +149,7 @@ func (s *State) SeriesCount() int {
 // Apply applies one committed entry. The result is a *Result. It must not run beside itself or Restore.
 func (s *State) Apply(index, term uint64, data []byte) any {
 	entry, rest := s.decodeAndPrepare(index, term, data)
-	s.mu.Lock()
+	s.lockFor(entry)
 	defer s.mu.Unlock()
 	s.Applied = index
 	if term > s.Term {
@@ -174,6 +179,19 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 	return result
 }
 
+// lockFor takes the lock for writing.
+func (s *State) lockFor(entry Entry) {
+	if keepsSeries(entry) {
+		s.mu.Lock()
+		return
+	}
+	s.mu.RLock() // readers go on meanwhile
+	s.finishFrozen()
+	s.mu.RUnlock()
+	s.mu.Lock()
+	s.finishFrozen()
+}
+
 // Skipped reports whether the log is known to have leapt over an index.
 func (s *State) Skipped(index uint64) bool {
 	s.mu.RLock()
@@ -195,7 +213,7 @@ func (s *State) decodeAndPrepare(index, term uint64, data []byte) (Entry, []byte
 	case *Seal:
 		e.prepare(s)
 	case *Audit:
-		e.prepare(s, index)
+		e.frozen = s.freeze(true)
 	case *Split:
 		e.prepare(s, index, term)
 	case *Bar, *Delete, *Replace, *ShareBars, *AgeBars:
@@ -214,8 +232,6 @@ type Result struct {
 	Clash bool
 	// Receipt is the outcome of a write.
 	Receipt *Receipt
-	// Hash is of the state at an Audit.
-	Hash uint64
 	// Series are the IDs of the series that a Begin defined.
 	Series []uint32
 	// Held is what the group has for the last ID of a Claim.
