@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -103,6 +104,8 @@ type Seal struct {
 	Files []manifest.Built
 	// Only, unless it is empty, is the devices whose points it takes, each once. It needs cluster.Version7.
 	Only []string
+	// Tables, unless it is empty, has the runs of each file: see State.Tabulate.
+	Tables []loggedTable
 }
 
 // Bulk adds files whose points were new as of index Checked.
@@ -128,6 +131,7 @@ type Compact struct {
 	Files  []manifest.Built
 	// PieceOf is written and read only by leaders of release 0.6.1 and before. The files keep it.
 	PieceOf []uint64
+	Tables  []loggedTable // as in Seal
 }
 
 // Tidy forgets the states before Floor that are not pinned, and closes jobs that were given up.
@@ -339,7 +343,7 @@ func (*Copy) kind() byte    { return kindCopy }
 func Encode(e Entry, rest []byte) []byte {
 	data := append(make([]byte, 0, 1+e.Msgsize()+len(rest)), e.kind())
 	data, _ = e.MarshalMsg(data) // no field can fail to encode
-	return append(data, rest...)
+	return buffers.Append(data, rest)
 }
 
 func decodeEntry(data []byte) (e Entry, rest []byte, err error) {

@@ -780,8 +780,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Compact) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Inputs)))
 	for za0001 := range z.Inputs {
@@ -802,6 +802,14 @@ func (z *Compact) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.PieceOf)))
 	for za0003 := range z.PieceOf {
 		o = msgp.AppendUint64(o, z.PieceOf[za0003])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+	for za0004 := range z.Tables {
+		o, err = z.Tables[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tables", za0004)
+			return
+		}
 	}
 	return
 }
@@ -886,6 +894,27 @@ func (z *Compact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tables")
+			return
+		}
+		if cap(z.Tables) >= int(zb0005) {
+			z.Tables = (z.Tables)[:zb0005]
+		} else {
+			z.Tables = make([]loggedTable, zb0005)
+		}
+		for za0004 := range z.Tables {
+			bts, err = z.Tables[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -908,7 +937,10 @@ func (z *Compact) Msgsize() (s int) {
 	for za0002 := range z.Files {
 		s += z.Files[za0002].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.PieceOf) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.PieceOf) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0004 := range z.Tables {
+		s += z.Tables[za0004].Msgsize()
+	}
 	return
 }
 
@@ -1961,8 +1993,8 @@ func (z *Retain) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
@@ -1975,6 +2007,14 @@ func (z *Seal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Only)))
 	for za0002 := range z.Only {
 		o = msgp.AppendString(o, z.Only[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tables)))
+	for za0003 := range z.Tables {
+		o, err = z.Tables[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tables", za0003)
+			return
+		}
 	}
 	return
 }
@@ -2038,6 +2078,27 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tables")
+			return
+		}
+		if cap(z.Tables) >= int(zb0004) {
+			z.Tables = (z.Tables)[:zb0004]
+		} else {
+			z.Tables = make([]loggedTable, zb0004)
+		}
+		for za0003 := range z.Tables {
+			bts, err = z.Tables[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tables", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2059,6 +2120,10 @@ func (z *Seal) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Only {
 		s += msgp.StringPrefixSize + len(z.Only[za0002])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Tables {
+		s += z.Tables[za0003].Msgsize()
 	}
 	return
 }

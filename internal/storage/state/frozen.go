@@ -20,8 +20,8 @@ type frozen struct {
 	header   []byte // a storedState without the next three
 	files    []storedFile
 	arrivals []*Arrivals
-	index    index // only its series and nextID
-	size     int   // about that of the series
+	index    *index // see index.listed
+	size     int    // about that of the series
 
 	left    []*record
 	last    *device // of the series before those
@@ -47,7 +47,7 @@ func (s *State) freeze(forHash bool) *frozen {
 	}
 	f := &frozen{
 		applied: s.Applied, files: header.Files, arrivals: slices.Clone(header.Arrivals),
-		index: index{series: s.index.series, nextID: s.index.nextID}, size: int(s.HeadBytes) + header.Series*48,
+		index: s.index.listed(), size: int(s.HeadBytes) + header.Series*48,
 		left: s.index.series, saved: map[*record]storedSeries{}, devices: map[*device]bool{},
 	}
 	header.Files, header.Arrivals = nil, nil

@@ -54,6 +54,7 @@ func (g *largeGroup) time(step string, do func()) {
 func (g *largeGroup) apply(entry []byte) { g.s.Apply(g.s.Applied+1, 1, entry) }
 
 func (g *largeGroup) timeEntry(step string, e Entry) {
+	g.s.Tabulate(e)
 	entry := Encode(e, nil)
 	g.time(step, func() { g.apply(entry) })
 }

@@ -94,6 +94,9 @@ func (x *index) from(id uint32) []*record {
 	return x.series[low+sort.Search(high-low, func(i int) bool { return x.series[low+i].id >= id }):]
 }
 
+// listed returns an index that has only the series by ID, as they are now. It needs no lock.
+func (x *index) listed() *index { return &index{series: x.series, nextID: x.nextID} }
+
 // byID returns nil for a series that has been removed.
 func (x *index) byID(id uint32) *record {
 	if rest := x.from(id); len(rest) > 0 && rest[0].id == id {

@@ -116,17 +116,18 @@ func (m *fileList) addArrivals(a *Arrivals) {
 }
 
 func (s *State) addFiles(built []manifest.Built, life Lifetime) {
-	table := newRunTable
-	if s.NestedTables {
-		table = s.index.smallestTable
-	}
+	table := s.tableMaker()
 	for _, b := range built {
 		s.addFile(b.Ref, b.Window, table(b.Runs), life)
 	}
 }
 
 func (s *State) addFile(ref cluster.FileRef, window int64, runs runTable, life Lifetime) {
-	f := &file{ref: &ref, window: window, runs: &runs, outline: runs.outline(), Lifetime: life}
+	s.addOutlined(ref, window, runs, life, runs.outline())
+}
+
+func (s *State) addOutlined(ref cluster.FileRef, window int64, runs runTable, life Lifetime, o outline) {
+	f := &file{ref: &ref, window: window, runs: &runs, outline: o, Lifetime: life}
 	for d := range s.index.devicesOf(f) {
 		if d.list(f) {
 			f.devices++
@@ -192,7 +193,7 @@ func (c *Compact) apply(s *State, _ []byte) *Result {
 	for _, id := range c.Inputs {
 		s.manifest.retire(s.manifest.find(id), s.Applied)
 	}
-	s.addFiles(c.Files, life)
+	s.addTabulated(c.Files, c.Tables, life)
 	return &Result{}
 }
 

@@ -98,6 +98,10 @@ func (w *world) apply(e Entry, rest []byte) *Result {
 		w.thawing.check(w.t, w.twin)
 		w.twin.Apply(w.index, w.term, Encode(e, rest))
 	}
+	if w.index%2 == 0 && !w.oldRelease { // the twin makes its own tables
+		e, _, _ = decodeEntry(Encode(e, nil))
+		w.s.Tabulate(e)
+	}
 	return w.s.Apply(w.index, w.term, Encode(e, rest)).(*Result)
 }
 

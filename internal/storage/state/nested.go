@@ -51,7 +51,7 @@ func (x *index) cut(runs []manifest.RunInfo, alike uint32) (ends []int) {
 		last := before.Series + before.More
 		if r.Series != last+1 || max(before.More, r.More)+1 >= alike {
 			ends = append(ends, i)
-		} else if pair := x.from(last); pair[0].device != pair[1].device {
+		} else if pair := x.from(last); len(pair) < 2 || pair[0].device != pair[1].device { // a stale job's series may have gone
 			ends = append(ends, i)
 		}
 	}

@@ -186,14 +186,27 @@ func (x *index) devicesOf(f *file) iter.Seq[*device] {
 		var last *device
 		for i := range f.runs.Series {
 			series, from, to := f.runs.stretch(i)
-			for _, r := range x.from(series)[:to-from] {
-				if r.device != last && !yield(r.device) {
+			for left := x.from(series)[:to-from]; len(left) > 0; left = left[inTurn(left):] {
+				if d := left[0].device; d != last && !yield(d) {
 					return
 				}
-				last = r.device
+				last = left[0].device
 			}
 		}
 	}
+}
+
+// inTurn counts some of the first records that are of one device, and reads only one. Their IDs are consecutive.
+func inTurn(records []*record) (n int) {
+	ro := records[0].device.roster
+	if ro == nil {
+		return 1
+	}
+	ids := ro.ids[ro.placeOf(records[0].id):]
+	for n < min(len(ids), len(records)) && ids[n] == ids[0]+uint32(n) {
+		n++
+	}
+	return n
 }
 
 func compareFiles(a, b *file) int {

@@ -50,6 +50,17 @@ func (x *index) idsOn(devices []string) []uint32 {
 	return ids
 }
 
+// on returns the series of a Seal.Only.
+func (x *index) on(devices []string) (records []*record) {
+	if len(devices) == 0 {
+		return x.series
+	}
+	for _, id := range x.idsOn(devices) {
+		records = append(records, x.byID(id))
+	}
+	return records
+}
+
 // EachUnsealed calls f, series by series, with the points that a seal job must put in files. They are valid
 // until f returns. only is as in Seal. It holds no lock while f runs: an entry that drops points makes this job's own Seal stale.
 func (s *State) EachUnsealed(job uint64, only []string, f func(Column) error) error {
@@ -104,16 +115,19 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 		return &Result{Stale: true}
 	}
 	// The files hold exactly the points of index e.Job, so they count from there.
-	s.addFiles(e.Files, Lifetime{From: e.Job, Added: s.Applied, Sealed: s.Applied})
+	s.addTabulated(e.Files, e.Tables, Lifetime{From: e.Job, Added: s.Applied, Sealed: s.Applied})
 	if s.LastSeal = s.Applied; len(e.Only) == 0 {
 		s.SealedThrough = e.Job
 		s.HeadPoints, s.HeadBytes, s.LatePoints, s.late = 0, s.strings.inHeads.bytes(), 0, nil
 	} else {
 		s.uncount(e.Only)
 	}
-	previous, walk := new(head.Head), sealWalk{only: e.Only}
-	for r := walk.next(&s.index); r != nil; r = walk.next(&s.index) {
-		s.progress.Add(1)
+	previous, records := new(head.Head), s.index.on(e.Only)
+	for i, r := range records {
+		if i%stride == 0 {
+			s.progress.Add(1)
+			warmWhole(records[min(i+2*stride, len(records)):])
+		}
 		h := &r.head
 		if h.LeadsRows() {
 			s.dropRows(r.device, e.Job)

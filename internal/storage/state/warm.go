@@ -111,6 +111,12 @@ func warmAhead(records []*record, u use) {
 	}
 }
 
+// warmWhole loads both lines of a stride of records.
+func warmWhole(records []*record) {
+	var buffer [2 * stride]uintptr
+	warmRecords(buffer[:], records[:min(stride, len(records))], true)
+}
+
 // warmDevices loads the devices of the far records, and the keys and lists of those of the near ones.
 func warmDevices(buffer []uintptr, far, near []*record) {
 	places := buffer[:0]
