@@ -46,7 +46,7 @@ func (a *action) checkVersion(ctx context.Context, b *archive.Backup, req *stepR
 		return nil
 	}
 	if b.Version >= cluster.Version8 {
-		return needs(t, b.Version, "rules, or a record of lost points")
+		return needs(t, b.Version, "rules, a record of lost points, or slices of a newer format")
 	}
 	return a.eachPlan(ctx, b, req, func(p *plan) error {
 		if slices.ContainsFunc(p.image.Series, func(s archive.Series) bool { return series.IsStale(s.Name.Name) && p.wants(s.Name) }) {

@@ -1,6 +1,6 @@
 # A running node serves a slice that holds another's bytes
 
-State: open
+State: fixed
 
 **Found by** the tester of the core.
 
@@ -8,6 +8,12 @@ State: open
 
 **Cause.** A unit's checksum is seeded by its series and place, and not by its file. A read does not compare the file's hash, or a run's bounds, with the manifest.
 
-**What is left to try.** Comparing a run's first time, last time and count with the manifest needs no new format, but misses two slices of the same times. Hashing a small file when it is opened misses pages that are read again later. The whole fix is to seed the checksums with something of the file that the manifest also has, which needs a new version of slices. None has been tried.
+**Fix.** From cluster version 8, a slice's checksums are seeded with a salt that the manifest has too. A read does what it did, and opening a file compares two numbers. A run takes 2 more bytes, and a reference to a file 3.
+Each run has its own salt, so a merge still copies runs without touching their units. Backups with such slices need version 8.
 
-**Test.** `TestASliceThatHoldsAnothersBytesIsNotServed`, which is expected to fail.
+**Not chosen.** Comparing a run's bounds with the manifest misses two slices of the same times, as those of two groups often are. Hashing a small file when it is opened misses pages that are read again later.
+A checksum for each page of a local copy would also guard older slices, but costs every read from the disk a second pass, and a table for each file.
+
+**What it does not guard.** Runs that were written before version 8 have no salt until they are coded again. Blocks of clocks have none, and pass only if they also have the first time that their leaf names.
+
+**Tests.** `TestASliceThatHoldsAnothersBytesIsNotServed` and `TestNoPartOfAnotherFilePassesForItsOwn`.

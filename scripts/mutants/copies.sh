@@ -29,3 +29,5 @@ mutant stalled-pulls storage/holder/store.go 'NewSemaphore(mostPulls)' 'NewSemap
 mutant stalled-checkpoints replication/consensus/transfer.go 'a.storing = true' '' ./internal/replication/consensus -run OneCheckpointWaits
 mutant short-sender replication/consensus/transfer.go '!durable.Scarce(err)' 'true' ./internal/replication/consensus -run ShortageInATransfer
 mutant short-receiver replication/consensus/transfer.go 'cp.data); durable.Scarce(err)' 'cp.data); false' ./internal/replication/consensus -run ShortageInATransfer
+mutant copy-salt storage/holder/read.go 'err = file.CheckSalt(ref.Salt)' '_ = ref' ./internal/storage/holder -run AnothersBytes
+mutant copy-salted-units format/slice/run.go 'uint32(salt)*0xc2b2ae35' 'uint32(salt)*0' ./internal/format/slice -run NoPartOfAnotherFile

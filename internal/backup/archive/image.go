@@ -38,7 +38,7 @@ func (m *Image) Encode() ([]byte, Group) {
 	for _, it := range slices.Concat(m.Registry...) {
 		g.RegistryIndex = max(g.RegistryIndex, it.Version)
 	}
-	if len(m.Lost) > 0 {
+	if len(m.Lost) > 0 || slices.ContainsFunc(m.Files, func(f File) bool { return f.Ref.Salt != 0 }) {
 		g.Version = cluster.Version8
 	} else if m.needsVersion7() {
 		g.Version = cluster.Version7

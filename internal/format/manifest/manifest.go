@@ -100,7 +100,7 @@ type Merge struct {
 	MaxPoints int
 	Inputs    []cluster.FileRef
 	Series    []MergeSeries // by Series
-	Format    int           // of the new files, as in slice.Builder; version 4 needs Version7
+	Format    int           // of the new files, as in holder.Job; version 4 needs Version7, and 5 Version8
 	Sift      bool          // whether their long runs get tiers
 	Long      bool          // it is in no hurry, and leaves room at its holder for those that are
 	Cores     int           // that may build tiers at once, if more than one

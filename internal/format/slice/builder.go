@@ -13,6 +13,9 @@ import (
 type Builder struct {
 	// Format is Version4, or else stands for Version. Set it before the first point. Copying a run of Version4 sets it too.
 	Format int
+	// Salt, if not zero, makes a file of Version4 one of Version5. Set it with Format. A Builder with none takes that of a file
+	// from which it copies its first run.
+	Salt uint16
 
 	data                []byte
 	ids, entries, tiers []byte
@@ -54,7 +57,7 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 	}
 	if b.run.n == 0 || id != b.run.id {
 		b.endRun()
-		b.run = Run{id: id, first: t[0], even: true}
+		b.beginRun(id, t[0])
 	}
 	for len(t) > 0 {
 		n := min(len(t), LeafLen-len(b.t))
@@ -65,6 +68,10 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 		}
 		t, v = t[n:], v[n:]
 	}
+}
+
+func (b *Builder) beginRun(id uint32, first int64) {
+	b.run = Run{id: id, key: keyOf(id, b.Salt), salt: b.Salt, first: first, even: true}
 }
 
 // Finish returns the file, which the caller then owns, and empties the Builder.
@@ -86,6 +93,7 @@ func (b *Builder) endFile(clockParts []byte) []byte {
 	for _, part := range [...][]byte{b.ids, b.entries, b.tiers, clockParts, noUnit[:vector.Overread]} {
 		data = append(data, part...)
 	}
+	le.PutUint16(data[len(data)-footerSize-saltSize:], b.Salt)
 	copy(data[len(data)-footerSize:], appendChecksum(le.AppendUint32(label, uint32(len(b.tiers)/tierSize)), 0, 0))
 	b.data, b.ids, b.entries, b.tiers, b.run = nil, b.ids[:0], b.entries[:0], b.tiers[:0], Run{}
 	b.hasText = false
@@ -94,6 +102,8 @@ func (b *Builder) endFile(clockParts []byte) []byte {
 
 func (b *Builder) version() uint16 {
 	switch {
+	case b.Salt != 0:
+		return Version5
 	case b.Format == Version4:
 		return Version4
 	case b.hasText:
@@ -129,7 +139,7 @@ func (b *Builder) addLeaf(t []int64, v []float64, withNode bool) {
 	}
 	s := summary{count: len(t), gap: longest, even: shortest >= longest}
 	b.starts, b.run.last = append(b.starts, start), t[len(t)-1]
-	b.data = appendChecksum(b.appendLeaf(b.data, t, v, s.even), start, unitID{index: index}.seed(b.run.id))
+	b.data = appendChecksum(b.appendLeaf(b.data, t, v, s.even), start, unitID{index: index}.seed(b.run.key))
 	if index == 0 {
 		b.step = int64(s.gap)
 	}
@@ -181,9 +191,9 @@ func (b *Builder) addNode(level int, s *summary, t []int64, v []float64, indexOf
 func (b *Builder) endPage(level int, withNode bool) {
 	l := &b.levels[level]
 	unit := unitID{level: level, index: len(l.pages.starts)}
-	l.pages.add(l.appendPage(l.pages.data, &b.encoder, level), unit.seed(b.run.id))
+	l.pages.add(l.appendPage(l.pages.data, &b.encoder, level), unit.seed(b.run.key))
 	unit.sums = true
-	l.sums.add(l.appendSums(l.sums.data, &b.encoder), unit.seed(b.run.id))
+	l.sums.add(l.appendSums(l.sums.data, &b.encoder), unit.seed(b.run.key))
 	if withNode {
 		s := l.merged()
 		b.addNode(level+1, &s, l.t, l.v, func(i int) int { return l.indexes[i] })
@@ -254,9 +264,12 @@ func (b *Builder) addEntry(table int) {
 		flags, b.hasText = flags|flagText, true
 	}
 	if b.run.HasTier() {
-		flags, b.tiers = flags|flagTier, b.run.tier.append(b.tiers, b.run.id)
+		flags, b.tiers = flags|flagTier, b.run.tier.append(b.tiers, b.run.id, b.run.key)
 	}
 	entry := appendUint40(appendUint40(b.entries, table), b.run.n)
 	entry = append(le.AppendUint64(le.AppendUint64(entry, uint64(b.run.first)), uint64(b.run.last)), flags)
-	b.ids, b.entries = le.AppendUint32(b.ids, b.run.id), appendChecksum(entry, len(b.entries), b.run.id)
+	if b.Salt != 0 {
+		entry = le.AppendUint16(entry, b.run.salt)
+	}
+	b.ids, b.entries = le.AppendUint32(b.ids, b.run.id), appendChecksum(entry, len(b.entries), uint32(keyOf(b.run.id, b.Salt)))
 }

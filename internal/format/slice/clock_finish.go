@@ -49,7 +49,7 @@ func (b *Builder) addClocks() (records []byte) {
 		b.moveLeaders(uses, movers, size)
 	}
 	start := len(b.data)
-	b.data = buffers.Grow(b.data, size+len(uses)*(idSize+entrySize+clockPartSize)+len(b.tiers)+vector.Overread)
+	b.data = buffers.Grow(b.data, size+len(b.ids)+len(b.entries)+len(uses)*clockPartSize+len(b.tiers)+vector.Overread)
 	for _, c := range clocks {
 		b.data = buffers.Append(b.data, c.data[c.from:c.to])
 	}
@@ -57,11 +57,12 @@ func (b *Builder) addClocks() (records []byte) {
 		if u.clock == nil {
 			continue
 		}
-		id, entry := le.Uint32(b.ids[k*idSize:]), b.entries[k*entrySize:][:entrySize-crcSize]
-		entry[len(entry)-1] |= flagRows
-		appendChecksum(entry, 0, id)
+		size := entrySizeOf(b.Salt)
+		id, entry := le.Uint32(b.ids[k*idSize:]), b.entries[k*size:][:size-crcSize]
+		entry[flagsAt] |= flagRows
+		appendChecksum(entry, 0, uint32(keyOf(id, b.Salt)))
 		u.from, u.to = start+u.clock.shift+u.from, start+u.clock.shift+u.to
-		records = u.append(records, id)
+		records = u.append(records, id, keyOf(id, saltOfEntry(entry, b.Salt)))
 	}
 	return records
 }
@@ -108,7 +109,7 @@ func (b *Builder) move(r *Run, c *clock, u *use) {
 		}
 		start := len(b.data)
 		b.data = appendTimes(b.data, k)
-		b.data = appendChecksum(append(b.data, leaf.b[leaf.at:leaf.end]...), start, unitID{index: k}.seed(r.id))
+		b.data = appendChecksum(append(b.data, leaf.b[leaf.at:leaf.end]...), start, unitID{index: k}.seed(r.key))
 		b.starts = append(b.starts, start)
 	}
 	pyramid := offset(len(c.firsts))

@@ -11,20 +11,20 @@ const clockPartSize = idSize + offsetSize + 3*4 + crcSize
 
 func (p *clockPart) size() int { return p.to - p.from }
 
-func clockPartSeed(id uint32) uint32 { return unitID{level: clockKind, index: 1}.seed(id) }
+func clockPartSeed(key runKey) uint32 { return unitID{level: clockKind, index: 1}.seed(key) }
 
-func (p *clockPart) append(b []byte, id uint32) []byte {
+func (p *clockPart) append(b []byte, id uint32, key runKey) []byte {
 	start := len(b)
 	b = le.AppendUint32(appendUint40(le.AppendUint32(b, id), p.from), uint32(p.size()))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(p.firstLeaf)), uint32(p.endLeaf))
-	return appendChecksum(b, start, clockPartSeed(id))
+	return appendChecksum(b, start, clockPartSeed(key))
 }
 
 // decode reads the record of a run, and reports whether it is sound.
 func (p *clockPart) decode(b []byte, r *Run) bool {
 	p.from, p.firstLeaf, p.endLeaf = uint40(b[4:]), int(le.Uint32(b[13:])), int(le.Uint32(b[17:]))
 	p.to = p.from + int(le.Uint32(b[9:]))
-	return checksumOK(b, clockPartSeed(r.id)) && p.to <= r.file.directory
+	return checksumOK(b, clockPartSeed(r.key)) && p.to <= r.file.directory
 }
 
 func (f *File) findClockPart(r *Run, place int) error {

@@ -31,7 +31,7 @@ func (r *Run) ExtractedBytes() (int, error) {
 }
 
 func (r *Run) extractedBytes(from int) int {
-	size := r.table - from + (r.units()+1)*offsetSize + idSize + entrySize + vector.Overread
+	size := r.table - from + (r.units()+1)*offsetSize + idSize + r.file.entrySize() + vector.Overread
 	if r.HasTier() {
 		size += tierSize
 	}
@@ -72,8 +72,13 @@ func (r *Run) start() (int, error) {
 // After an error the Builder is of no use.
 func (b *Builder) Copy(r *Run, t *Tier) error {
 	b.endRun()
-	if r.file.version == Version4 {
+	if r.file.version >= Version4 {
 		b.Format = Version4
+	}
+	if b.Salt == 0 && len(b.ids) == 0 {
+		b.Salt = r.file.salt
+	} else if b.Salt == 0 && r.salt != 0 {
+		return fmt.Errorf("a run of version %d cannot be copied to a file of an earlier one", Version5)
 	}
 	if r.SharesClock() {
 		if err := b.sharer.copyClock(r, len(b.ids)/idSize); err != nil {
@@ -90,7 +95,7 @@ func (b *Builder) copyUnits(r *Run, t *Tier) error {
 	}
 	tableSize := (r.units() + 1) * offsetSize
 	b.run = *r
-	b.reserve(t.Size() + r.table - from + tableSize + idSize + entrySize + vector.Overread)
+	b.reserve(t.Size() + r.table - from + tableSize + idSize + entrySizeOf(b.Salt) + vector.Overread)
 	if t != nil {
 		b.run.tier = t.tier
 		b.run.tier.shift(len(b.data))

@@ -239,7 +239,7 @@ func (r *Reader) usualFields(s *leafStream, t, v *FieldRing, later *stretchRing)
 			values.setGroups(&g)
 			at += g.Decode(f.buffer[:], b[at:], size-crcSize-at)
 		}
-		if !vector.IsModest(f.base, f.step, f.unit) || at != size-crcSize || !checksumOK(b[:size], unitID{index: s.index}.seed(r.run.id)) {
+		if !vector.IsModest(f.base, f.step, f.unit) || at != size-crcSize || !checksumOK(b[:size], unitID{index: s.index}.seed(r.run.key)) {
 			break
 		}
 		if shared {

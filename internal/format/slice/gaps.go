@@ -37,7 +37,7 @@ func (r *Reader) Gaps(l *GapList, nanos uint64) (ok bool, err error) {
 		return false, err
 	}
 	b = b[:t.head-t.gaps]
-	if len(b) < 8+crcSize || !checksumOK(b, unitID{level: gapsKind}.seed(r.run.id)) {
+	if len(b) < 8+crcSize || !checksumOK(b, unitID{level: gapsKind}.seed(r.run.key)) {
 		return false, damaged("list of gaps", t.gaps)
 	}
 	for l.Others, b = le.Uint64(b), b[8:]; len(b) >= gapSize; b = b[gapSize:] {

@@ -137,7 +137,7 @@ func (r *Reader) check(u unitID, c *cursor, decoded bool) error {
 		return r.err
 	case c.end == 0:
 		return damaged("table", r.entry(u))
-	case !decoded || !checksumOK(c.b[:c.end+crcSize], u.seed(r.run.id)):
+	case !decoded || !checksumOK(c.b[:c.end+crcSize], u.seed(r.run.key)):
 		return damaged("unit", c.from)
 	}
 	return nil

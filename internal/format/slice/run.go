@@ -50,13 +50,19 @@ func (u unitID) kind() Kind {
 	return Summary
 }
 
-func (u unitID) seed(series uint32) uint32 {
+func (u unitID) seed(key runKey) uint32 {
 	kind := u.level
 	if u.sums {
 		kind += 16
 	}
-	return series*0x9e3779b1 + uint32(u.index<<5|kind)
+	return uint32(key)*0x9e3779b1 + uint32(u.index<<5|kind)
 }
+
+// runKey names a run in the seeds of its checksums.
+type runKey uint32
+
+// keyOf is the series' ID if the salt is zero.
+func keyOf(series uint32, salt uint16) runKey { return runKey(series + uint32(salt)*0xc2b2ae35) }
 
 // Run is the points of one series in one file, in time order. It may be copied.
 type Run struct {
@@ -66,6 +72,8 @@ type Run struct {
 	n           int
 	first, last int64
 	id          uint32
+	key         runKey
+	salt        uint16 // of the file that it was first written to, since copies keep their checksums
 	even, text  bool
 	tier        tier
 	clock       clockPart

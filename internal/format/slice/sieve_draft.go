@@ -54,7 +54,7 @@ type SieveWriter struct {
 	// lets a sieve that does not lie beside them come in one read with them too.
 	Lead int
 
-	id          uint32
+	key         runKey
 	version     int // of the file
 	data, table []byte
 	pages       int
@@ -72,7 +72,7 @@ type SieveWriter struct {
 
 // NewSieveWriter starts a sieve of the run.
 func (r *Run) NewSieveWriter(s Sieve) *SieveWriter {
-	return &SieveWriter{Sieve: s, id: r.id, version: r.file.version}
+	return &SieveWriter{Sieve: s, key: r.key, version: r.file.version}
 }
 
 // Size returns the bytes written so far.
@@ -122,7 +122,7 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 	}
 	b = w.appendCandidates(w.appendDetails(b, d, step), d, even)
 	w.table = le.AppendUint64(le.AppendUint32(w.table, uint32(start)), uint64(d.T[0]))
-	w.data = appendChecksum(b, start, w.seed(w.id, w.pages))
+	w.data = appendChecksum(b, start, w.seed(w.key, w.pages))
 	w.pages++
 }
 

@@ -62,7 +62,7 @@ func (r *Reader) decodeSievePage(s *Sieve, index int) (*SievePage, error) {
 		vector.Prefetch(c.b[:to-from])
 	}
 	c.ahead = c.b[to-from : min(2*(to-from), s.to-from, len(c.b))] // the next page is about as long
-	if !p.decode(&c, s.Arcs) || !checksumOK(c.b[:to-from], s.seed(r.run.id, index)) {
+	if !p.decode(&c, s.Arcs) || !checksumOK(c.b[:to-from], s.seed(r.run.key, index)) {
 		return nil, damaged("sieve's page", from)
 	}
 	r.sieve.keys[slot], r.sieve.last = s.from+index+1, p

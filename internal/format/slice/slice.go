@@ -26,11 +26,15 @@ const (
 	textVersion = 3
 	// Version4 has clocks, polynomials and links. It needs cluster.Version7.
 	Version4 = 4
+	// Version5 is that with a salt in its checksums, so that no other file's bytes pass for its own. It needs cluster.Version8.
+	Version5 = 5
 
 	headerSize = 20 // magic, version, run count, directory offset, checksum
 	footerSize = 24 // the same with a count of tiers
 	idSize     = 4
 	entrySize  = 31 // table offset, point count, first time, last time, flags, checksum
+	flagsAt    = 26
+	saltSize   = 2 // in Version5, before the footer and before each entry's checksum
 	offsetSize = 5
 	crcSize    = 4
 
@@ -71,6 +75,7 @@ type File struct {
 	joined      []byte // see join
 	size        int
 	version     int
+	salt        uint16 // zero before Version5
 	runs, tiers int
 	clockParts  int
 	directory   int // the offset of the runs' IDs, which their entries follow
@@ -91,13 +96,20 @@ func open(f *File) (*File, error) {
 		return nil, err
 	}
 	f.version, f.runs, f.directory = int(le.Uint16(label[4:])), uint40(label[6:]), uint40(label[11:])
-	if f.version > Version4 || (f.version > 1) != (len(label) == footerSize) {
-		return nil, fmt.Errorf("slice file has format version %d, and this program reads up to version %d", f.version, Version4)
+	if f.version > Version5 || (f.version > 1) != (len(label) == footerSize) {
+		return nil, fmt.Errorf("slice file has format version %d, and this program reads up to version %d", f.version, Version5)
 	}
 	if f.version > 1 {
 		f.tiers = int(le.Uint32(label[16:]))
 	}
-	if f.version == Version4 {
+	if f.version == Version5 { // each entry's checksum covers it
+		b, err := f.bytes(f.size-footerSize-saltSize, f.size-footerSize, 0, Summary)
+		if err != nil {
+			return nil, err
+		}
+		f.salt = le.Uint16(b)
+	}
+	if f.version >= Version4 {
 		f.clockParts = max(0, f.size-vector.Overread-f.clockPartsAt()) / clockPartSize
 	}
 	if want := f.clockPartsAt() + f.clockParts*clockPartSize + vector.Overread; f.size != want {
@@ -107,7 +119,26 @@ func open(f *File) (*File, error) {
 }
 
 // clockPartsAt returns the offset of the records that end the directory.
-func (f *File) clockPartsAt() int { return f.directory + f.runs*(idSize+entrySize) + f.tiers*tierSize }
+func (f *File) clockPartsAt() int { return f.tiersAt() + f.tiers*tierSize }
+
+func (f *File) tiersAt() int { return f.directory + f.runs*(idSize+f.entrySize()) }
+
+func (f *File) entrySize() int { return entrySizeOf(f.salt) }
+
+func entrySizeOf(fileSalt uint16) int {
+	if fileSalt == 0 {
+		return entrySize
+	}
+	return entrySize + saltSize
+}
+
+// saltOfEntry returns that of its run.
+func saltOfEntry(entry []byte, fileSalt uint16) uint16 {
+	if fileSalt == 0 {
+		return 0
+	}
+	return le.Uint16(entry[flagsAt+1:])
+}
 
 // OpenAhead starts the read that OpenFrom needs. A usual directory comes in with the footer.
 func OpenAhead(src Source, size int) {
@@ -136,6 +167,14 @@ func (f *File) label() ([]byte, error) {
 
 // Version returns the file's format.
 func (f *File) Version() int { return f.version }
+
+// CheckSalt fails if the file is not the one that was built with a salt. Zero is unknown.
+func (f *File) CheckSalt(want uint16) error {
+	if want != 0 && f.salt != want {
+		return fmt.Errorf("%w: its salt is %d, want %d", ErrDamaged, f.salt, want)
+	}
+	return nil
+}
 
 // Len returns the number of runs.
 func (f *File) Len() int { return f.runs }
@@ -201,34 +240,37 @@ func (f *File) entry(k int) (Run, error) {
 	if err != nil {
 		return Run{}, err
 	}
-	id, at := le.Uint32(b), f.directory+f.runs*idSize+k*entrySize
-	b, err = f.bytes(at, at+entrySize, 0, Summary)
+	size := f.entrySize()
+	id, at := le.Uint32(b), f.directory+f.runs*idSize+k*size
+	b, err = f.bytes(at, at+size, 0, Summary)
 	if err != nil {
 		return Run{}, err
 	}
-	b = b[:entrySize]
+	b = b[:size]
 	r := Run{
 		file:  f,
 		id:    id,
+		salt:  saltOfEntry(b, f.salt),
 		table: uint40(b),
 		n:     uint40(b[5:]),
 		first: int64(le.Uint64(b[10:])),
 		last:  int64(le.Uint64(b[18:])),
-		even:  b[26]&flagEven != 0,
-		text:  b[26]&flagText != 0,
+		even:  b[flagsAt]&flagEven != 0,
+		text:  b[flagsAt]&flagText != 0,
 	}
-	if !checksumOK(b, r.id) || r.n == 0 || r.first > r.last || uint64(r.last-r.first) < uint64(r.n-1) ||
+	if !checksumOK(b, uint32(keyOf(id, f.salt))) || r.n == 0 || r.first > r.last || uint64(r.last-r.first) < uint64(r.n-1) ||
 		r.table+(r.units()+1)*offsetSize > f.directory {
 		return Run{}, damaged("directory entry", at)
 	}
-	flags := b[26]
+	flags := b[flagsAt]
+	r.key = keyOf(id, r.salt)
 	if flags&flagTier != 0 {
 		err = f.findTier(&r, k)
 		r.from = r.tier.leaves
 	} else if k > 0 {
 		r.from = max(0, r.table-usualPointSize*r.n)
-		if b := f.peek(at-entrySize, at); len(b) == entrySize { // it begins where the run before it ends
-			before := Run{table: uint40(b), n: uint40(b[offsetSize:]), text: b[26]&flagText != 0}
+		if b := f.peek(at-size, at); len(b) == size { // it begins where the run before it ends
+			before := Run{table: uint40(b), n: uint40(b[offsetSize:]), text: b[flagsAt]&flagText != 0}
 			r.from = min(before.table+(before.units()+1)*offsetSize, r.table)
 		}
 	}
@@ -239,7 +281,7 @@ func (f *File) entry(k int) (Run, error) {
 }
 
 func (f *File) findTier(r *Run, place int) error {
-	b, at, err := f.record(f.directory+f.runs*(idSize+entrySize), f.tiers, tierSize, r.id, place)
+	b, at, err := f.record(f.tiersAt(), f.tiers, tierSize, r.id, place)
 	if err != nil || b != nil && r.tier.decode(b, r) {
 		return err
 	}

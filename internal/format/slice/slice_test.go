@@ -243,7 +243,7 @@ func readAll(data []byte) (digest string, failed error) {
 			continue
 		}
 		r.Reset(&run)
-		if f.version == Version4 {
+		if f.version >= Version4 {
 			failed = errors.Join(failed, readInTurn(&r, hash))
 		}
 		for k := range unitsAt(0, run.n) {

@@ -56,7 +56,7 @@ func (r *Reader) textUnit(index, maxSize int) (cursor, error) {
 	if err := r.run.file.each(from, to, r.run.table, Points, func(piece []byte) { unit = append(unit, piece...) }); err != nil {
 		return cursor{}, err
 	}
-	if !checksumOK(unit, unitID{index: index}.seed(r.run.id)) {
+	if !checksumOK(unit, unitID{index: index}.seed(r.run.key)) {
 		return cursor{}, damaged("unit", from)
 	}
 	return cursor{b: unit[:cap(unit)], end: len(unit) - crcSize, from: from}, nil
@@ -125,7 +125,7 @@ func (r *Reader) openText(c *cursor, u unitID) {
 	to := from + r.leafLen(u.index)
 	b.leaf = b.encoder.appendPoints(b.leaf[:0], b.t[from:to], b.v[from:to])
 	c.end = len(b.leaf)
-	b.leaf = append(appendChecksum(b.leaf, 0, u.seed(r.run.id)), noUnit[:]...)
+	b.leaf = append(appendChecksum(b.leaf, 0, u.seed(r.run.key)), noUnit[:]...)
 	c.b = b.leaf
 }
 

@@ -30,7 +30,8 @@ func (b *Builder) AddText(id uint32, t []int64, all []string) {
 	}
 	if b.run.n == 0 || id != b.run.id {
 		b.endRun()
-		b.run = Run{id: id, first: t[0], even: true, text: true}
+		b.beginRun(id, t[0])
+		b.run.text = true
 	}
 	for i, at := range t {
 		if b.run.n == 1 {
@@ -85,7 +86,7 @@ func (b *Builder) endBlock() {
 // endUnit takes the file with one more unit of text after it.
 func (b *Builder) endUnit(data []byte) {
 	start, u := len(b.data), unitID{index: len(b.starts)}
-	b.starts, b.data = append(b.starts, start), appendChecksum(data, start, u.seed(b.run.id))
+	b.starts, b.data = append(b.starts, start), appendChecksum(data, start, u.seed(b.run.key))
 }
 
 // Size returns the bytes of the file so far.

@@ -32,8 +32,8 @@ func (s *Sieve) Size() int { return s.to - s.from }
 // PageLen returns how many points a page covers.
 func (s *Sieve) PageLen() int { return PageBlocks << s.BlockBits }
 
-func (s *Sieve) seed(series uint32, page int) uint32 {
-	return unitID{level: sieveKind, index: page}.seed(series) ^ uint32(s.Points)*0x85ebca6b
+func (s *Sieve) seed(key runKey, page int) uint32 {
+	return unitID{level: sieveKind, index: page}.seed(key) ^ uint32(s.Points)*0x85ebca6b
 }
 
 // tier says where the summaries before a long run's leaves are, and holds what needs no read.
@@ -67,7 +67,7 @@ func (t *tier) shift(by int) {
 	t.gaps, t.head, t.guide, t.leaves, t.leavesEnd = t.gaps+by, t.head+by, t.guide+by, t.leaves+by, t.leavesEnd+by
 }
 
-func (t *tier) append(b []byte, id uint32) []byte {
+func (t *tier) append(b []byte, id uint32, key runKey) []byte {
 	start := len(b)
 	b = appendUint40(appendUint40(le.AppendUint32(b, id), t.leaves), t.leavesEnd)
 	b = le.AppendUint64(appendFloat(appendFloat(b, t.firstV), t.lastV), t.longestGap)
@@ -84,14 +84,14 @@ func (t *tier) append(b []byte, id uint32) []byte {
 		}
 		b = append(le.AppendUint32(b, uint32(s.copied)), bits, s.Reach)
 	}
-	return appendChecksum(b, start, ^id)
+	return appendChecksum(b, start, uint32(^key))
 }
 
 // decode reads the record of a run, and reports whether it is sound.
 func (t *tier) decode(b []byte, r *Run) bool {
 	t.leaves, t.leavesEnd, t.firstV, t.lastV, t.longestGap = uint40(b[4:]), uint40(b[9:]), float(b[14:]), float(b[22:]), le.Uint64(b[30:])
 	t.headPages, t.leastLeaf, t.guideBits, t.count = int(le.Uint32(b[44:])), int(le.Uint16(b[48:])), b[50], int(b[51])
-	if !checksumOK(b, ^r.id) || t.count > MaxSieves || t.guideBits > 16 {
+	if !checksumOK(b, uint32(^r.key)) || t.count > MaxSieves || t.guideBits > 16 {
 		return false
 	}
 	t.guide = t.leaves - unitsAt(1, r.n)*t.guideRecord()

@@ -119,7 +119,7 @@ func (t *Tier) addGaps(r *Reader) error {
 	}
 	trim()
 	slices.SortFunc(list.Gaps, func(a, b Gap) int { return cmp.Compare(a.BeforeT, b.BeforeT) })
-	t.data = appendChecksum(list.append(nil), 0, unitID{level: gapsKind}.seed(r.run.id))
+	t.data = appendChecksum(list.append(nil), 0, unitID{level: gapsKind}.seed(r.run.key))
 	return nil
 }
 

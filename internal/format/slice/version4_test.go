@@ -14,7 +14,7 @@ import (
 	"testing"
 )
 
-var pin = flag.Bool("pin", false, "write testdata/format4.slice, which must not change once it is released")
+var pin = flag.Bool("pin", false, "write the slices in testdata, which must not change once they are released")
 
 //go:embed testdata/format4.slice
 var pinnedInFormat4 []byte

@@ -1163,8 +1163,8 @@ func (z FileKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -1188,6 +1188,7 @@ func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, z.Span)
 	o = msgp.AppendUint8(o, z.Format)
+	o = msgp.AppendUint16(o, z.Salt)
 	return
 }
 
@@ -1296,6 +1297,14 @@ func (z *FileRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Salt, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Salt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1316,7 +1325,7 @@ func (z *FileRef) Msgsize() (s int) {
 	} else {
 		s += z.Object.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint8Size
+	s += msgp.Uint8Size + msgp.Uint8Size + msgp.Uint16Size
 	return
 }
 

@@ -32,6 +32,7 @@ type FileRef struct {
 	Object   *Object // nil unless it is offloaded
 	Span     uint8   // the length of a slice's span, or zero if that is one window; it needs Version7
 	Format   uint8   // a slice's version, or zero if that is below 4; it needs Version7
+	Salt     uint16  // of a slice of version 5, which needs Version8
 }
 
 // Windows returns the length of a file's span.

@@ -120,7 +120,7 @@ func TestLinesShrinkOnceTheVersionRises(t *testing.T) {
 			r.stopClients()
 			r.Await(recoveryLimit, r.ready)
 			r.awaitRest()
-			if after := r.lineBytes(slice.Version4); after > before*6/10 {
+			if after := r.lineBytes(slice.Version5); after > before*6/10 {
 				r.World.Failf("%d bytes have become %d", before, after)
 			}
 			r.requireLines()
@@ -168,12 +168,12 @@ func TestLinesBesideLatePointsDeletesAndOffloading(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateShape(seed, linesShape(0), func(r *rig) {
 			r.postAllLines()
-			before := r.lineBytes(slice.Version4)
+			before := r.lineBytes(slice.Version5)
 			for range 4 {
 				r.disturbLines(r.ledger.series[1+r.World.Rand.IntN(len(r.ledger.series)-1)])
 			}
 			r.awaitRest()
-			if after := r.lineBytes(slice.Version4); after > before+4*(leafBytes+300) { // and a tiny slice
+			if after := r.lineBytes(slice.Version5); after > before+4*(leafBytes+300) { // and a tiny slice
 				r.World.Failf("%d bytes have become %d", before, after)
 			}
 			r.disturbLines(r.ledger.series[0]) // the others follow its clock
@@ -196,10 +196,10 @@ func TestADeleteInTheFirstFieldCostsNoSecondClock(t *testing.T) {
 			r.postAllLines()
 			r.deleteLines(r.ledger.series[2], 0, lineCount) // it lacks points, and so would make a costlier clock
 			r.awaitRest()
-			before := r.lineBytes(slice.Version4)
+			before := r.lineBytes(slice.Version5)
 			r.deleteLines(r.ledger.series[0], 1000, 1300)
 			r.awaitRest()
-			if after := r.lineBytes(slice.Version4); after > before+leafBytes {
+			if after := r.lineBytes(slice.Version5); after > before+leafBytes {
 				r.World.Failf("%d bytes have become %d", before, after)
 			}
 			r.requireLines()
@@ -209,10 +209,14 @@ func TestADeleteInTheFirstFieldCostsNoSecondClock(t *testing.T) {
 
 func TestABackupOfNewSlicesWaitsForTheirVersion(t *testing.T) {
 	t.Parallel()
-	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		var past storeHistory
 		var stored map[point]bool
-		made := simulateShape(seed, linesShape(0), func(r *rig) {
+		release, format := cluster.Version(0), uint8(slice.Version5)
+		if seed%2 == 0 {
+			release, format = cluster.Version7, slice.Version4
+		}
+		made := simulateShape(seed, linesShape(release), func(r *rig) {
 			r.postAllLines()
 			past.backUp(r, false)
 			stored = r.stored
@@ -224,7 +228,7 @@ func TestABackupOfNewSlicesWaitsForTheirVersion(t *testing.T) {
 			r.upgradeAllUnderHold()
 			r.putStore(past[0].files)
 			_, err := r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress)
-			if !strings.Contains(fmt.Sprint(err), "the backup has slices of a newer format") {
+			if !strings.Contains(fmt.Sprint(err), "slices of a newer format") {
 				r.World.Failf("got %v, want a refusal", err)
 			}
 			r.hold(false)
@@ -232,7 +236,7 @@ func TestABackupOfNewSlicesWaitsForTheirVersion(t *testing.T) {
 			_, err = r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress)
 			r.Must(err)
 			r.stored = stored
-			r.lineBytes(slice.Version4)
+			r.lineBytes(format)
 			r.requireLines()
 		})
 	})

@@ -59,9 +59,9 @@ func (c *testCluster) twoFields(t *testing.T) cluster.FileRef {
 func TestAMergeWritesTheFormatThatItIsAskedFor(t *testing.T) {
 	c := newTestCluster(t)
 	ref := c.twoFields(t)
-	for _, step := range []struct{ asked, version, listed int }{{0, 2, 0}, {4, 4, 4}, {4, 4, 4}, {0, 2, 0}} {
+	for _, step := range []struct{ asked, version, listed int }{{0, 2, 0}, {4, 4, 4}, {4, 4, 4}, {5, 5, 5}, {5, 5, 5}, {4, 4, 4}, {0, 2, 0}} {
 		ref = c.mergeAs(t, manifest.Merge{Format: step.asked, Gainless: true}, ref, 6, 7)
-		if version, shares := c.runOf(t, ref); version != step.version || int(ref.Format) != step.listed || shares != (version == 4) {
+		if version, shares := c.runOf(t, ref); version != step.version || int(ref.Format) != step.listed || shares != (version >= 4) {
 			t.Fatalf("%+v gave version %d, listed as %d; it shares a clock: %v", step, version, ref.Format, shares)
 		}
 	}

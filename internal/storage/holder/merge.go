@@ -168,7 +168,10 @@ func (m *merger) filesToCopyFrom() []bool {
 
 // keepsFormat reports whether runs of some version are as the new files would have them.
 func (m *merger) keepsFormat(version int) bool {
-	return version >= slice.Version && (version == slice.Version4) == (m.Format == slice.Version4)
+	if m.Format >= slice.Version4 {
+		return slice.Version4 <= version && version <= m.Format
+	}
+	return slice.Version <= version && version < slice.Version4
 }
 
 func (m *merger) findRuns(series *manifest.MergeSeries) error {

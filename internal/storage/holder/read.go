@@ -89,11 +89,11 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 		h := &held[i]
 		files[i] = &h.slice
 		if h.cached != nil && h.file.Load() != nil {
-			_ = h.openSlice() // it reads nothing
+			_ = h.openSlice(&refs[i]) // it reads nothing
 			continue
 		}
 		if h.remote {
-			if err := h.openSlice(); err != nil {
+			if err := h.openSlice(&refs[i]); err != nil {
 				return fmt.Errorf("open slice %v: %w", refs[i].ID, err)
 			}
 			continue
@@ -154,7 +154,7 @@ func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.F
 			return errors.Join(fetchErr, fmt.Errorf("slice %v is missing", ref.ID))
 		}
 		if h.cached != nil {
-			err = h.openSlice()
+			err = h.openSlice(ref)
 		}
 		if !isDamage(err) {
 			break
@@ -187,10 +187,13 @@ func (s *Store) retain(c *localCopy, ref *cluster.FileRef) (*cached, error) {
 	return c.cached, nil
 }
 
-func (h *heldFile) openSlice() error {
+func (h *heldFile) openSlice(ref *cluster.FileRef) error {
 	known := h.file.Load()
 	if known == nil {
 		file, err := slice.OpenFrom(&h.view, h.pages.Size())
+		if err == nil {
+			err = file.CheckSalt(ref.Salt)
+		}
 		if err != nil {
 			return err
 		}

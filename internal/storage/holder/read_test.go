@@ -1,7 +1,6 @@
 package holder
 
 import (
-	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -10,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/paged"
 )
@@ -50,7 +49,7 @@ func TestASliceThatHoldsAnothersBytesIsNotServed(t *testing.T) {
 	c := newTestCluster(t)
 	s, refs := c.stores[1], [2]cluster.FileRef{}
 	for i := range refs {
-		w := c.stores[4].NewWriter(Job{Index: uint64(1 + i), Copies: 2, MaxPoints: 1 << 20, Holders: func(cluster.Span) []cluster.NodeID { return []cluster.NodeID{1, 2} }})
+		w := c.stores[4].NewWriter(Job{Index: uint64(1 + i), Copies: 2, MaxPoints: 1 << 20, Format: slice.Version5, Holders: func(cluster.Span) []cluster.NodeID { return []cluster.NodeID{1, 2} }})
 		err := w.Add(t.Context(), cluster.OneWindow(0), 7, []int64{int64(10 + i)}, []float64{float64(2 + i)})
 		built, closing := w.Close(t.Context())
 		if err != nil || closing != nil {
@@ -65,9 +64,7 @@ func TestASliceThatHoldsAnothersBytesIsNotServed(t *testing.T) {
 	if err != nil || refs[0].Size != refs[1].Size {
 		t.Fatalf("the slices have %d and %d bytes: %v", refs[0].Size, refs[1].Size, err)
 	}
-	var broken error
-	if times, _, err := readAll(s, refs[0]); err == nil && times[0] != 10 {
-		broken = fmt.Errorf("the slice gave the time %d", times[0])
+	if times, _, err := readAll(s, refs[0]); err != nil || times[0] != 10 { // from the other holder's copy
+		t.Errorf("the slice gave the times %v: %v", times, err)
 	}
-	knownbug.Expect(t, "misplaced_block_is_served", broken, "the slice gave the time 11")
 }

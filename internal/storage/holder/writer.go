@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ type Job struct {
 	MaxPoints int  // in a file
 	Sift      bool // whether long runs get tiers, which takes several times as long
 	Cores     int  // that may build tiers at once, if more than one
-	Format    int  // as in slice.Builder
+	Format    int  // of the slices: slice.Version4, slice.Version5, or else slice.Version
 	Own       bool // the files are stored here alone, as each holder makes its own
 }
 
@@ -96,7 +97,7 @@ func (d *draft) count(series uint32, t []int64) {
 // build returns the builder, with all points so far.
 func (d *draft) build() *slice.Builder {
 	if d.builder == nil {
-		d.builder = &slice.Builder{Format: int(d.Ref.Format)}
+		d.builder = &slice.Builder{Format: min(int(d.Ref.Format), slice.Version4), Salt: d.Ref.Salt}
 		for _, run := range d.Runs {
 			d.builder.Add(run.Series, d.t[:run.Count], d.v[:run.Count])
 			d.t, d.v = d.t[run.Count:], d.v[run.Count:]
@@ -208,13 +209,21 @@ func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft,
 		id := cluster.FileID{Group: w.job.Group, Job: w.job.Index, Seq: w.seq}
 		w.seq++
 		ref := cluster.FileRef{ID: id, Holders: w.job.Holders(to.span), Span: to.span.Stored()}
-		if w.job.Format == slice.Version4 {
-			ref.Format = slice.Version4
+		if w.job.Format >= slice.Version4 {
+			ref.Format = uint8(w.job.Format)
+		}
+		if w.job.Format >= slice.Version5 {
+			ref.Salt = saltOf(id)
 		}
 		d = &draft{Built: manifest.Built{Ref: ref, Window: to.span.Pivot()}}
 		w.open[to] = d
 	}
 	return d, nil
+}
+
+// saltOf is never zero. Each holder that makes the file itself gets the same.
+func saltOf(id cluster.FileID) uint16 {
+	return uint16(1 + xxhash.Sum64String(id.String())%math.MaxUint16)
 }
 
 // Close returns all the job's files, once each is durable. After an error, what was stored is garbage

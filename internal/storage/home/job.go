@@ -100,7 +100,10 @@ func (s *Service) present() int64 { return s.Runtime.Wall().Add(clockSlack).Unix
 
 // sliceFormat returns the format of new slices. Every job takes it from here.
 func (s *Service) sliceFormat() int {
-	if s.Control.Topology().Has(cluster.Version7) {
+	switch t := s.Control.Topology(); {
+	case t.Has(cluster.Version8):
+		return slice.Version5
+	case t.Has(cluster.Version7):
 		return slice.Version4
 	}
 	return 0
