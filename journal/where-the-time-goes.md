@@ -263,3 +263,8 @@ As the zone fell silent, 34 posts tried only its nodes for 30 s. The paced rebui
 **What stands in the way.** The healthy burst drained in 8.0, 8.9 and 9.3 s. At its end the popular farm's six nodes had 2,700 calls queued, and the other twelve had 50, with 43 cores idle.
 Those six read 4.7 GB/s, and the slowest 1% spent 1.8 of their 3.5 s on reads and 1.1 in the queue for cores. We did not separate the disks' own time from the wait to go on after a read.
 Fetching that farm's pages during the burst lost to the links, so its copies would have to be in other cells before the burst begins. On the grid the same load had a p99 of 400 ms.
+
+## Both targets for 0.8.0
+
+**The questions.** On separate machines, whose hosts starve now one and now another, do the slowest dashboards still wait for the slowest node? And does a burst on one farm now reach the twelve nodes outside its cell, without filling the links?
+One host has neither the links nor the cores. The least that can answer is the lean target's 18 machines and the large one's 33.
