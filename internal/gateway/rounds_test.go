@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/shardline/shardline/internal/admission/gate"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// shortOfCache has each run read at its owner.
+func (w *world) shortOfCache() {
+	for _, n := range w.nodes {
+		cache, _ := simplelru.NewLRU[cluster.FileID, bool](1, nil)
+		n.disk = &testDisk{p: n.process, gate: gate.New(n.process, 8), cache: cache, misses: new(int)}
+	}
+}
+
+func TestRecentRangeFromDiskTakesTwoRounds(t *testing.T) {
+	w := newWorld(1, 9, 1)
+	w.topo.Groups[0].Replicas = []cluster.NodeID{2, 3, 4}
+	w.addWalks("a", 30, 2, 50_000, 600)
+	for _, ref := range w.refs {
+		ref.Holders = []cluster.NodeID{4, 5, 6}
+	}
+	w.shortOfCache()
+	w.run(t, func() {
+		if cost, _ := w.nodes[0].mustChart(request("a", 100)); cost.Rounds != 2 || w.fetches > 0 || cost.MovedBytes > cost.ReservedBytes {
+			w.Failf("%d files were fetched; cost %+v", w.fetches, cost)
+		}
+	})
+}
