@@ -15,10 +15,11 @@ type needs struct {
 	working int64 // more memory, while they are sampled
 	relay   int64 // between nodes, without guesses
 	guesses int64 // beyond that
+	tails   int64 // likewise
 }
 
 func (n *needs) add(o needs) {
-	*n = needs{n.bill + o.bill, n.held + o.held, n.working + o.working, n.relay + o.relay, n.guesses + o.guesses}
+	*n = needs{n.bill + o.bill, n.held + o.held, n.working + o.working, n.relay + o.relay, n.guesses + o.guesses, n.tails + o.tails}
 }
 
 // needsOf leaves out what takes as much memory as it is billed, such as names and files.
@@ -30,7 +31,7 @@ func (q *query) needsOf(g *groupPlan, p *wire.SeriesPlan) needs {
 	raw, pieces := p.Size()
 	return needs{
 		bill: s.Bytes(raw, pieces), held: s.HeldBytes(raw, pieces), working: s.WorkingBytes(raw, pieces),
-		relay: s.RelayBytes(raw, pieces) + 2*g.roundBytes(p), guesses: s.GuessBytes(raw, pieces),
+		relay: s.RelayBytes(raw, pieces) + 2*g.roundBytes(p), guesses: s.GuessBytes(raw, pieces), tails: s.TailBytes(raw, pieces),
 	}
 }
 
@@ -56,7 +57,7 @@ func (q *query) allow(groups []*groupPlan, bill wire.Bill) allowance {
 		}
 	}
 	rest := bill.Bytes - all.bill
-	a := allowance{wave: all.working, spare: spareBytes(bill, q.spec.Method)}
+	a := allowance{wave: all.working, spare: max(spareBytes(bill, q.spec.Method), all.tails)}
 	if room := chart.BudgetBytes - rest - all.held; a.wave > room {
 		a.wave = room * 7 / 8 // some buffers of one wave are of no use to the next
 	}

@@ -116,6 +116,7 @@ func (s *sampler) start(p *plan) {
 	}
 	how := stitch.Strategy{Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), Hulls: q.topo.Has(cluster.Version7)}
 	how.SpareBytes, how.StepBytes = int(s.spareOf(p)), int(p.group.roundBytes(p.SeriesPlan))/max(1, len(s.shapes))
+	how.ShortSketches = q.topo.Has(cluster.Version8)
 	if p.splits == 1 && !p.replanned { // what a replaced job has borrowed stays to the end
 		how.Memory = s.memory
 	}

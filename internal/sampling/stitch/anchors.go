@@ -48,12 +48,14 @@ type walked struct {
 	open                     bool // the last bucket goes on in the next piece
 	doubt                    bool // the sums were too rough to decide one of its picks
 	sharesInFull, sumsInFull bool
-	shares                   []byte  // of the sums of its first two buckets, from the survey
-	sums                     []byte  // that its walks look ahead to
-	sketch                   *sketch // from the survey too, until joinSketches
-	hulls                    *hulls  // from the survey too; if not nil, the piece is asked nothing more
-	walks                    []walk  // those without picks have been asked for
-	picks, more              columns // the true picks, in two parts, once it is settled
+	shares                   []byte       // of the sums of its first two buckets, from the survey
+	sums                     []byte       // that its walks look ahead to
+	sketch                   *sketch      // from the survey too, until joinSketches
+	short                    *shortSketch // likewise, until joinTails
+	asked                    byte         // the open question, if acceptShort is to take its answer
+	hulls                    *hulls       // from the survey too; if not nil, the piece is asked nothing more
+	walks                    []walk       // those without picks have been asked for
+	picks, more              columns      // the true picks, in two parts, once it is settled
 }
 
 // askWalks follows the known walks as far as they lead, and asks for those that are missing.

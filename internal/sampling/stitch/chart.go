@@ -47,12 +47,17 @@ type Chart struct {
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
 	arena   pickArena
+
+	mayShorten bool // Strategy.ShortSketches
+	tailBytes  int  // the most that a tail may take; zero unless the pieces send short sketches
+	fetched    int  // how many points the last piece may send, until it is asked for them
 }
 
 type piece struct {
 	Piece
 	number int // among the pieces given
 	final  compact.Points
+	atHand bool // final is all its points: see answerAtHand
 	*walked
 }
 
@@ -65,7 +70,7 @@ func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
 
 func (c *Chart) init(spec *Spec, pieces []Piece, how Strategy, as shape) {
 	*c = Chart{spec: spec, pieces: slices.Grow(c.pieces[:0], len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes, margins: how.Margins}
-	c.step, c.hulls = stepBytes+how.StepBytes, how.Hulls && how.Margins == 0
+	c.step, c.hulls, c.mayShorten = stepBytes+how.StepBytes, how.Hulls && how.Margins == 0, how.ShortSketches
 	c.arena = pickArena{memory: how.Memory, points: spec.Points + sparePicks*len(pieces)}
 	for i, p := range pieces {
 		if p.Count > 0 {
@@ -87,6 +92,17 @@ func (c *Chart) RawPoints() (n int64) {
 
 // Ask implements Job.
 func (c *Chart) Ask(r *Round) {
+	asked := len(r.Steps)
+	for c.ask(r); c.answerAtHand(r, asked) && len(r.Steps) == asked; {
+		c.ask(r)
+	}
+	for i := asked; i < len(r.Steps); i++ {
+		r.Steps[i].Piece = c.pieces[r.Steps[i].Piece].number
+	}
+}
+
+// ask names the steps' pieces by their places in c.pieces.
+func (c *Chart) ask(r *Round) {
 	asked := len(r.Steps)
 	if c.phase == fetching {
 		c.sampleFetched()
@@ -114,18 +130,19 @@ func (c *Chart) Ask(r *Round) {
 			c.gather(r, opRaw)
 			c.phase = fetching
 		case c.phase == starting:
+			c.chooseShortSketches()
 			c.askCounts(r)
 		case c.phase == counting:
 			c.askSurveys(r)
+		case c.tailBytes > 0 && slices.ContainsFunc(c.pieces, func(p piece) bool { return p.shares == nil }):
+			c.askShortSketches(r)
 		default:
 			c.entry = entry{kind: startFirst, sure: true}
 			c.lookAhead()
 			c.joinSketches()
+			c.joinTails()
 			c.askWalks(r)
 		}
-	}
-	for i := asked; i < len(r.Steps); i++ {
-		r.Steps[i].Piece = c.pieces[r.Steps[i].Piece].number
 	}
 }
 
@@ -145,6 +162,11 @@ func (c *Chart) inDoubt() bool {
 // Accept implements Job.
 func (c *Chart) Accept(number int, answer []byte) error {
 	p, r := &c.pieces[c.placeOf(number)], read(answer)
+	if p.walked != nil && p.asked != 0 {
+		p.Count, p.Excess = r.int64(), 0
+		c.acceptShort(p, r)
+		return r.end()
+	}
 	switch c.phase {
 	case fetching, gathering:
 		p.Count, p.Excess, p.final = r.int64(), 0, r.packed()
@@ -160,12 +182,8 @@ func (c *Chart) Accept(number int, answer []byte) error {
 			}
 		}
 	case surveying:
-		var sum sample.Rounded
-		p.Count, p.touched, p.firstKey, p.lastKey = r.int64(), r.int(), r.int64(), r.int64()
-		p.shares, p.Excess = r.Rest, 0
-		r.sum(&sum)
-		second := r.sum(&sum)
-		switch {
+		p.Count, p.Excess = r.int64(), 0
+		switch second := p.acceptSurvey(r); {
 		case len(r.Rest) == 0:
 		case c.hulls:
 			c.spare -= len(r.Rest)
@@ -179,6 +197,15 @@ func (c *Chart) Accept(number int, answer []byte) error {
 		c.zigzag = c.zigzag || p.zigzags()
 	}
 	return r.end()
+}
+
+// acceptSurvey reads one after the piece's count, and returns the second sum.
+func (p *walked) acceptSurvey(r *reader) (second []byte) {
+	var sum sample.Rounded
+	p.touched, p.firstKey, p.lastKey = r.int(), r.int64(), r.int64()
+	p.shares = r.Rest
+	r.sum(&sum)
+	return r.sum(&sum)
 }
 
 func (c *Chart) gather(r *Round, op byte) {
@@ -225,32 +252,51 @@ func (c *Chart) Work(piece int) int {
 // more points it has, until the pyramid takes over.
 func WalkWork(buckets, rawPoints float64) float64 { return buckets + min(rawPoints/40, 16*buckets) }
 
+// needsCount reports whether a piece must be counted first. lttb-time counts as it surveys, but an empty piece cannot be surveyed.
+func (c *Chart) needsCount(p piece) bool { return p.Holes || !p.Exact && c.spec.Method == chart.LTTB }
+
 func (c *Chart) askCounts(r *Round) {
 	c.phase = counting
-	for i := range c.pieces {
-		// lttb-time counts as it surveys, but an empty piece cannot be surveyed.
-		if p := &c.pieces[i]; p.Holes || !p.Exact && c.spec.Method == chart.LTTB {
+	asked := len(r.Steps)
+	for i, p := range c.pieces {
+		switch {
+		case i == 0 && c.askFirstSketch(r):
+		case i == len(c.pieces)-1 && (len(r.Steps) > asked || c.needsCount(p)) && c.askLastPoints(r):
+		case c.needsCount(p):
 			r.add(i, 0, 0, r.begin(opCount))
 		}
 	}
 }
 
+// addWalked is for a series whose pieces will depend on each other.
+func (c *Chart) addWalked() {
+	if c.pieces[0].walked != nil {
+		return
+	}
+	all := make([]walked, len(c.pieces))
+	for i := range all {
+		c.pieces[i].walked = &all[i]
+	}
+}
+
 func (c *Chart) askSurveys(r *Round) {
 	c.phase, c.spare = surveying, c.spare+guessBytes(c.spec.Points, len(c.pieces))
-	all := make([]walked, len(c.pieces))
+	c.addWalked()
 	offset, total := int64(0), c.RawPoints()
 	for i := range c.pieces {
 		p := &c.pieces[i]
-		p.walked = &all[i]
 		p.place = place{first: i == 0, last: i == len(c.pieces)-1, shape: c.shape}
 		if c.spec.Method == chart.LTTB {
 			p.place.offset, p.place.total = offset, total
 			offset += p.Count
 		}
 	}
+	if c.tailBytes > 0 {
+		return // see askShortSketches
+	}
 	share := 0.0
 	if c.hulls {
-		share = c.hullShare()
+		share = c.hullShare(c.spare)
 	}
 	for i := range c.pieces {
 		p := &c.pieces[i]

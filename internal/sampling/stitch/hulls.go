@@ -37,8 +37,8 @@ func (c *Chart) likelyHullBytes(piece int) int {
 	return parts*bucketBytes + min(points, parts*usualCorners)*MarginBytes
 }
 
-// hullShare returns how many times its likely bytes a piece's hulls may take, or zero if the chart is to have none.
-func (c *Chart) hullShare() float64 {
+// hullShare returns how many times its likely bytes a piece's hulls may take, or zero if all would not fit in so many.
+func (c *Chart) hullShare(room int) float64 {
 	const most = 2.5
 	likely, small := 0, 0
 	for i := range c.pieces {
@@ -46,10 +46,10 @@ func (c *Chart) hullShare() float64 {
 			likely, small = likely+bytes, small+1
 		}
 	}
-	if small < fewestHulled || likely > c.spare {
+	if small < fewestHulled || likely > room {
 		return 0
 	}
-	return min(most, float64(c.spare)/float64(likely))
+	return min(most, float64(room)/float64(likely))
 }
 
 // hulls reads a question of Chart.askSurveys. It answers with the survey, and then with the piece's hulls, unless those
@@ -82,11 +82,7 @@ func (w *Worker) hulls(dst []byte, at place, most int) ([]byte, error) {
 		if k >= firstSumSent(at) {
 			dst = sum.Append(dst)
 		}
-		corners := w.huller.Corners(w.times, w.values)
-		for _, i := range corners {
-			kept.t, kept.v = append(kept.t, w.times[i]), append(kept.v, w.values[i])
-		}
-		sizes[k] = len(corners)
+		sizes[k] = w.keepCorners(w.times, w.values)
 	}
 	dst = compact.AppendPoints(appendInts(appendInts(dst, n), sizes[:n]...), w.spec.origin(), kept.t, kept.v)
 	if len(dst)-surveyed > most {

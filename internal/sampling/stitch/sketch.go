@@ -148,11 +148,16 @@ func (c *Chart) joinSketches() {
 func (w *Worker) load(m margin) bool {
 	all := &w.fetched
 	all.t, all.v = m.points.AppendTo(all.t[:0], all.v[:0], w.spec.origin())
+	w.edges, w.picks = append(w.edges[:0], m.edges...), w.picks[:0]
+	return w.loadFetched()
+}
+
+func (w *Worker) loadFetched() bool {
+	all := &w.fetched
 	if all.len() == 0 || !slices.IsSorted(all.t) {
 		return false
 	}
 	w.Part.Reset(nil, all.t, all.v, w.spec.Start, w.spec.Last())
-	w.edges, w.picks = append(w.edges[:0], m.edges...), w.picks[:0]
 	return w.Part.Len() == all.len()
 }
 

@@ -99,16 +99,18 @@ type Round struct {
 
 // The first byte of a question.
 const (
-	opChart  byte = iota // sample the piece as if it were the series
-	opRaw                // send a run of raw points
-	opCount              // count the points
-	opSurvey             // sum the first two buckets
-	opWalk               // pick from each bucket
-	opGaps               // find the gaps
-	opFront              // sample the start of the series, for a refresh
-	_                    // no longer asked
-	opSketch             // survey, and walk as far as that needs no other piece
-	opHulls              // survey, and send each bucket's hull
+	opChart       byte = iota // sample the piece as if it were the series
+	opRaw                     // send a run of raw points
+	opCount                   // count the points
+	opSurvey                  // sum the first two buckets
+	opWalk                    // pick from each bucket
+	opGaps                    // find the gaps
+	opFront                   // sample the start of the series, for a refresh
+	_                         // no longer asked
+	opSketch                  // survey, and walk as far as that needs no other piece
+	opHulls                   // survey, and send each bucket's hull
+	opShortSketch             // survey, walk as far as that needs no later piece, and send the tail
+	opFirstSketch             // likewise, for a first piece that counts itself
 )
 
 // begin returns the start of a question, to be extended and passed to add.

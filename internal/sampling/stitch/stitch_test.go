@@ -268,7 +268,7 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, badRound uint8, inAnswer bool, at uint8, change byte) {
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[badRound/4%2], End: 90, Points: 20}
 		shards, pieces := clipShards(shards, spec)
-		job := NewChart(spec, pieces, Strategy{Way: TwoGuesses, Hulls: badRound/8%2 == 1})
+		job := NewChart(spec, pieces, Strategy{Way: TwoGuesses, Hulls: badRound/8%2 == 1, ShortSketches: badRound/16%2 == 1, SpareBytes: 4096})
 		var w Worker
 		for round := range uint8(20) {
 			var r Round

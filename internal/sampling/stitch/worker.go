@@ -21,6 +21,7 @@ type Worker struct {
 	values  []float64
 	picks   []sample.Point
 	marks   []int64
+	tail    []byte
 	fetched columns // see sampleFetched
 	walk    walkScratch
 	huller  slice.Huller
@@ -51,6 +52,10 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 		dst, err = w.sketch(dst, r.place(), r.int())
 	case opHulls:
 		dst, err = w.hulls(dst, r.place(), r.int())
+	case opShortSketch:
+		dst, err = w.shortSketch(dst, r.place(), r)
+	case opFirstSketch:
+		dst, err = w.firstSketch(dst, r)
 	case opWalk:
 		dst, err = w.walkFromStarts(dst, r)
 	case opGaps:
@@ -70,7 +75,7 @@ func (s *Spec) OnlyCounts(question []byte) bool {
 
 // ScratchBytes returns about how much memory the Worker keeps between answers.
 func (w *Worker) ScratchBytes() int {
-	return 8*(cap(w.edges)+cap(w.times)+cap(w.values)) + PointBytes*cap(w.picks) + cap(w.stored.data)
+	return 8*(cap(w.edges)+cap(w.times)+cap(w.values)+2*cap(w.fetched.t)) + cap(w.tail) + PointBytes*cap(w.picks) + cap(w.stored.data)
 }
 
 // raw and chart give a final answer.

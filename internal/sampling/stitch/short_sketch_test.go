@@ -1,0 +1,112 @@
+package stitch
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sampling/reference/awkward"
+)
+
+// cutAt makes a shard of the points between each two indexes.
+func cutAt(t *testing.T, times []int64, values []float64, cuts []int, mix *rand.Rand) (all []shard) {
+	from := 0
+	for _, to := range append(cuts, len(times)) {
+		all, from = append(all, newShard(t, times[from:to], values[from:to], 1, mix)), to
+	}
+	return all
+}
+
+// sketchShort draws a chart with short sketches, and checks it against the points that the shards have.
+func sketchShort(t *testing.T, spec *Spec, all []shard, times []int64, values []float64, how Strategy) (*Chart, tally) {
+	t.Helper()
+	shards, pieces := clipShards(all, spec)
+	how.ShortSketches = true
+	job := NewChart(spec, pieces, how)
+	cost := drive(t, new(Worker), job, spec, shards)
+	gotT, gotV := job.Result(nil, nil)
+	raw, _ := reference.Clip(times, values, spec.Start, spec.End)
+	wantT, wantV := reference.Chart(spec.Method, times, values, spec.Start, spec.End, spec.Points)
+	if !awkward.Same(gotT, gotV, wantT, wantV) || job.RawPoints() != int64(len(raw)) {
+		t.Fatalf("%+v by %+v in the pieces %+v:\n got %v of %d\nwant %v of %d", spec, how, pieces, gotT, job.RawPoints(), wantT, len(raw))
+	}
+	return job, cost
+}
+
+func TestShortSketchesEqualReference(t *testing.T) {
+	sketched, seeds := 0, 0
+	for seed := range uint64(4000) {
+		if thinned(seed) {
+			continue
+		}
+		rng := rand.New(rand.NewPCG(seed, 3))
+		times, values := awkward.Series(rng, 10+rng.IntN(1<<(5+rng.IntN(6))))
+		var cuts []int
+		longest := 2 + len(times)>>rng.IntN(3)
+		for at := 1 + rng.IntN(longest); at < len(times); at += 1 + rng.IntN(longest) {
+			cuts = append(cuts, at)
+		}
+		all := cutAt(t, times, values, cuts, rng)
+		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTB, chart.LTTBTime}[seed%3], Points: 4 + rng.IntN(30)}
+		spec.Start, spec.End = times[rng.IntN(2)*rng.IntN(len(times)/3)], times[len(times)-1-rng.IntN(2)*rng.IntN(len(times)/3)]
+		if spec.End < math.MaxInt64 {
+			spec.End++
+		}
+		if seed%5 == 0 {
+			times, values = punch(t, rng, all, times, values)
+		}
+		how := Strategy{Way: Way(rng.IntN(int(TwoGuesses) + 1)), SpareBytes: 256 << rng.IntN(9), Hulls: seed%7 == 0}
+		job, cost := sketchShort(t, spec, all, times, values, how)
+		limit := 2 + len(all) + min(len(all), 4) - 1 // a relay of sketches may lose its way, and be walked again
+		if job.inFull {
+			limit += 1 + len(all)
+		}
+		if cost.rounds > limit {
+			t.Fatalf("seed %d: %d rounds for %d pieces", seed, cost.rounds, len(all))
+		}
+		if seeds++; job.tailBytes > 0 {
+			sketched++
+		}
+	}
+	if sketched < seeds/3 {
+		t.Errorf("only %d of %d charts had short sketches", sketched, seeds)
+	}
+}
+
+func TestShortSketchesTakeFewRounds(t *testing.T) {
+	const n, points = 100_000, 100
+	signals := map[string]func(rng *rand.Rand, i int, before float64) float64{
+		"walk":   func(rng *rand.Rand, _ int, before float64) float64 { return before + float64(rng.IntN(21)-10) },
+		"smooth": func(_ *rand.Rand, i int, _ float64) float64 { return 0.8 + 0.05*math.Sin(float64(i)/9001) },
+		"flat":   func(*rand.Rand, int, float64) float64 { return 7 },
+	}
+	for name, signal := range signals {
+		rng := rand.New(rand.NewPCG(1, 4))
+		times, values := make([]int64, n), make([]float64, n)
+		for i := range n {
+			times[i], values[i] = int64(i+i/7000*300), signal(rng, i, values[max(0, i-1)]) // with outages
+		}
+		for _, c := range []struct {
+			cuts          []int
+			early         int // the range ends so many points before the series
+			lttb, byTimes int
+		}{
+			{[]int{n - 300}, 0, 1, 1},
+			{[]int{n / 2, n - 300}, 0, 2, 2},
+			{[]int{n / 2}, 10_000, 3, 2},
+			{[]int{n / 4, n / 2, 3 * n / 4, n - 300}, 0, 3, 2},
+			{[]int{n / 4, n / 2, 3 * n / 4}, 10_000, 3, 2},
+		} {
+			all := cutAt(t, times, values, c.cuts, nil)
+			for method, rounds := range map[chart.Method]int{chart.LTTB: c.lttb, chart.LTTBTime: c.byTimes} {
+				spec := &Spec{Method: method, Start: 4321, End: times[n-1-c.early] + 1, Points: points}
+				how := Strategy{Way: OneGuess, SpareBytes: 20_000 + int(spec.TailBytes(n, len(all)))}
+				if _, cost := sketchShort(t, spec, all, times, values, how); cost.rounds > rounds || cost.bytes > 12_000 {
+					t.Errorf("%s by %s, cut at %v: %+v, want %d rounds", name, method, c.cuts, cost, rounds)
+				}
+			}
+		}
+	}
+}
