@@ -52,6 +52,19 @@ func TestADoubtVoidsTheWalksOfLaterPieces(t *testing.T) {
 
 var doubtSeeds = flag.Int("doubt-seeds", 500, "the number of series in TestPicksInDoubtAreNeverKept")
 
+// cancelling returns a series of tiny values, and of huge ones in few sizes.
+func cancelling(rng *rand.Rand) ([]int64, []float64) {
+	n, sizes := 100+rng.IntN(500), []float64{1e300, 1e300, 1e250, 1e200, 1e150}[:3+rng.IntN(3)]
+	times, values := make([]int64, n), make([]float64, n)
+	for i := range times {
+		times[i], values[i] = int64(i), math.Ldexp(rng.Float64()-0.5, rng.IntN(900)-1000)
+		if rng.IntN(2) == 0 {
+			values[i] = math.Copysign(sizes[rng.IntN(len(sizes))], rng.Float64()-0.5)
+		}
+	}
+	return times, values
+}
+
 // Few huge values, and buckets of any size beside the pieces, make for many ties.
 func TestPicksInDoubtAreNeverKept(t *testing.T) {
 	var w Worker
@@ -61,14 +74,8 @@ func TestPicksInDoubtAreNeverKept(t *testing.T) {
 			continue
 		}
 		rng := rand.New(rand.NewPCG(uint64(seed), 2))
-		n, sizes := 100+rng.IntN(500), []float64{1e300, 1e300, 1e250, 1e200, 1e150}[:3+rng.IntN(3)]
-		times, values := make([]int64, n), make([]float64, n)
-		for i := range times {
-			times[i], values[i] = int64(i), math.Ldexp(rng.Float64()-0.5, rng.IntN(900)-1000)
-			if rng.IntN(2) == 0 {
-				values[i] = math.Copysign(sizes[rng.IntN(len(sizes))], rng.Float64()-0.5)
-			}
-		}
+		times, values := cancelling(rng)
+		n := len(times)
 		var all []shard
 		for i, longest := 0, 4<<rng.IntN(7); i < n; {
 			j := min(n, i+1+rng.IntN(longest))

@@ -110,3 +110,24 @@ func TestShortSketchesTakeFewRounds(t *testing.T) {
 		}
 	}
 }
+
+// Huge values that cancel leave a tail's picks to the digits that a shortened sum drops.
+func TestATailInDoubtIsWalkedAgain(t *testing.T) {
+	doubted := 0
+	for seed := range uint64(1500) {
+		if thinned(seed) {
+			continue
+		}
+		rng := rand.New(rand.NewPCG(seed, 5))
+		times, values := cancelling(rng)
+		n := len(times)
+		all := cutAt(t, times, values, []int{n/5 + rng.IntN(n/10), n/2 + rng.IntN(n/10), n - 1 - rng.IntN(n/4)}[rng.IntN(3):], nil)
+		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[seed%2], End: int64(n), Points: 3 + n/(4+rng.IntN(20))}
+		if job, _ := sketchShort(t, spec, all, times, values, Strategy{Way: Way(rng.IntN(2)), SpareBytes: 4 << rng.IntN(14)}); job.inFull && job.tailBytes > 0 {
+			doubted++
+		}
+	}
+	if t.Logf("%d charts had a pick in doubt", doubted); doubted == 0 {
+		t.Fail()
+	}
+}
