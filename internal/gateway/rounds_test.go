@@ -31,3 +31,23 @@ func TestRecentRangeFromDiskTakesTwoRounds(t *testing.T) {
 		}
 	})
 }
+
+func TestFewPiecesTakeFewRounds(t *testing.T) {
+	for _, c := range []struct {
+		slices      int
+		version     cluster.Version
+		wantsRounds int // with the resolve
+	}{{2, cluster.Version8, 3}, {4, cluster.Version8, 4}, {2, cluster.Version7, 5}, {4, cluster.Version7, 5}} {
+		const perSlice, head = 60_000, 200
+		w, gateway := farFromGateway(16, c.slices, perSlice, head)
+		w.topo.ClusterVersion = c.version
+		w.run(t, func() {
+			req := request("a", 400)
+			req.Start = perSlice / 3
+			if cost, _ := gateway.mustChart(req); cost.Rounds != c.wantsRounds || w.fetches > 0 || cost.MovedBytes > cost.ReservedBytes {
+				w.Failf("%+v: %d files were fetched; cost %+v", c, w.fetches, cost)
+			}
+			w.checkIdle()
+		})
+	}
+}

@@ -18,7 +18,7 @@ import (
 
 const (
 	// Finding a tail takes about as long as picking from one bucket for each 100 of its points. So these keep it a small part.
-	mostSketchedPieces, longestSketchedBucket = 8, mostTailPoints / 4
+	mostSketchedPieces, longestSketchedBucket = 8, 2048
 	// leastTailBytes is enough for a noisy signal's.
 	leastTailBytes = 384
 	// mostFetched bounds the points of a piece that sends them all.
@@ -249,6 +249,7 @@ func (w *Worker) shortSketch(dst []byte, at place, r *reader) ([]byte, error) {
 		if w.Part.Rank(w.edges[picked:]); w.edges[n]-w.edges[picked] > mostTailPoints || w.Part.Err() != nil {
 			return dst, nil
 		}
+		w.Part.ReadPointsAhead(w.edges[picked], w.edges[n])
 		if w.tail = w.appendTail(w.tail, [3]int(w.edges[picked:])); len(w.tail) > mostBytes {
 			return dst, nil
 		}

@@ -3,8 +3,10 @@ package stitch
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
@@ -129,5 +131,28 @@ func TestATailInDoubtIsWalkedAgain(t *testing.T) {
 	}
 	if t.Logf("%d charts had a pick in doubt", doubted); doubted == 0 {
 		t.Fail()
+	}
+}
+
+func TestOuterPointsHaveEveryCorner(t *testing.T) {
+	var o outer
+	var huller slice.Huller
+	for seed := range uint64(2000) {
+		rng := rand.New(rand.NewPCG(seed, 6))
+		times, values := make([]int64, 1+rng.IntN(600)), []float64(nil)
+		for step, rise, i := int64(1), 0.0, 0; i < len(times); i++ { // stretches of lines, in small whole numbers
+			if rng.IntN(1+int(seed%90)) == 0 {
+				step, rise = 1+rng.Int64N(2), float64(rng.IntN(5)-2)
+			}
+			if values = append(values, 0); i > 0 {
+				times[i], values[i] = times[i-1]+step, values[i-1]+rise
+			}
+		}
+		kept, _ := o.keep(times, values)
+		for _, i := range huller.Corners(times, values) {
+			if !slices.Contains(kept, times[i]) {
+				t.Fatalf("seed %d: the corner %d of %v was dropped", seed, i, values)
+			}
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package stitch
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/vector"
@@ -48,11 +49,65 @@ func (w *Worker) appendTail(dst []byte, edges [3]int) []byte {
 
 // keepCorners appends those of some points' hull to w.fetched, and counts them.
 func (w *Worker) keepCorners(t []int64, v []float64) int {
+	if len(t) >= 4*outerLen {
+		t, v = w.outer.keep(t, v)
+	}
 	kept, corners := &w.fetched, w.huller.Corners(t, v)
 	for _, i := range corners {
 		kept.t, kept.v = append(kept.t, t[i]), append(kept.v, v[i])
 	}
 	return len(corners)
+}
+
+// outerLen is how many points outer keeps or drops together.
+const outerLen = 32
+
+// outer drops most of the points that are no corners, far more quickly than a hull is found.
+type outer struct {
+	columns
+	ranges []vector.Range // of each block
+	before []vector.Range // of all blocks before each
+}
+
+// keep returns some of the points, in its own memory, with every corner among them. A point that has one as high on either
+// side is no corner above, and likewise below. Nor is one that lies on a line between two others.
+func (o *outer) keep(t []int64, v []float64) ([]int64, []float64) {
+	none := vector.Range{Low: math.Inf(1), High: math.Inf(-1)}
+	o.ranges, o.before, o.t, o.v = o.ranges[:0], o.before[:0], o.t[:0], o.v[:0]
+	all := none
+	for block := range slices.Chunk(v, outerLen) {
+		low, high := vector.Extremes(block)
+		o.ranges, o.before = append(o.ranges, vector.Range{Low: block[low], High: block[high]}), append(o.before, all)
+		all = vector.Range{Low: min(all.Low, block[low]), High: max(all.High, block[high])}
+	}
+	after := none
+	for k, own := range slices.Backward(o.ranges) {
+		if own.High <= min(o.before[k].High, after.High) && own.Low >= max(o.before[k].Low, after.Low) {
+			o.ranges[k] = none
+		}
+		after = vector.Range{Low: min(after.Low, own.Low), High: max(after.High, own.High)}
+	}
+	for k, own := range o.ranges {
+		switch i, j := k*outerLen, min((k+1)*outerLen, len(t)); {
+		case own == none:
+		case isStraight(t[i:j], v[i:j]):
+			o.t, o.v = append(o.t, t[i], t[j-1]), append(o.v, v[i], v[j-1])
+		default:
+			o.t, o.v = append(o.t, t[i:j]...), append(o.v, v[i:j]...)
+		}
+	}
+	return o.t, o.v
+}
+
+// isStraight reports whether there are over two points, which go by equal steps from one whole number to the next.
+func isStraight(t []int64, v []float64) bool {
+	for i := 2; i < len(t); i++ {
+		if v[i]-v[i-1] != v[1]-v[0] || t[i]-t[i-1] != t[1]-t[0] {
+			return false
+		}
+	}
+	// The differences of such numbers are exact.
+	return len(t) > 2 && !slices.ContainsFunc(v, func(x float64) bool { return math.Abs(x) > 1<<52 || x != math.Trunc(x) })
 }
 
 // appendSmooth encodes over smoothOrder points, and spoils v.

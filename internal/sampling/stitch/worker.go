@@ -24,6 +24,7 @@ type Worker struct {
 	tail    []byte
 	fetched columns // see sampleFetched
 	walk    walkScratch
+	outer   outer
 	huller  slice.Huller
 	stored  storedScratch
 	leveled Leveled // see Draw
@@ -75,7 +76,7 @@ func (s *Spec) OnlyCounts(question []byte) bool {
 
 // ScratchBytes returns about how much memory the Worker keeps between answers.
 func (w *Worker) ScratchBytes() int {
-	return 8*(cap(w.edges)+cap(w.times)+cap(w.values)+2*cap(w.fetched.t)) + cap(w.tail) + PointBytes*cap(w.picks) + cap(w.stored.data)
+	return 8*(cap(w.edges)+cap(w.times)+cap(w.values)+2*cap(w.fetched.t)+2*cap(w.outer.t)) + cap(w.tail) + PointBytes*cap(w.picks) + cap(w.stored.data)
 }
 
 // raw and chart give a final answer.
