@@ -26,6 +26,7 @@ func (n NameID) kind() series.Type { return series.Type(n & 1) }
 // It only appends while points arrive. Split does the grouping, once.
 type Builder struct {
 	devices, names dictionary
+	visits         []visit
 	rows           []row
 	strips         []strip
 	t              []int64
@@ -46,6 +47,12 @@ type row struct {
 	line       int
 }
 
+// visit is a run of rows of one device. It ends where the next visit begins.
+type visit struct {
+	device     DeviceID
+	firstStrip uint32
+}
+
 // strip is a run of points of one series. Its k-th point is k lines after its row's.
 type strip struct {
 	name       NameID
@@ -58,7 +65,7 @@ func (b *Builder) Reset() {
 	b.strings = spell.Book{}
 	b.devices.reset()
 	b.names.reset()
-	b.rows, b.strips, b.t, b.v = b.rows[:0], b.strips[:0], b.t[:0], b.v[:0]
+	b.visits, b.rows, b.strips, b.t, b.v = b.visits[:0], b.rows[:0], b.strips[:0], b.t[:0], b.v[:0]
 }
 
 // Points returns the number of points added.
@@ -107,7 +114,14 @@ func (b *Builder) Series(device DeviceID, name NameID) series.Series {
 
 // BeginLine sets the device and the line of the points that are added next.
 func (b *Builder) BeginLine(device DeviceID, line int) {
+	b.visit(device)
 	b.rows = append(b.rows, row{device, uint32(len(b.strips)), line})
+}
+
+func (b *Builder) visit(device DeviceID) {
+	if n := len(b.visits); n == 0 || b.visits[n-1].device != device {
+		b.visits = append(b.visits, visit{device, uint32(len(b.strips))})
+	}
 }
 
 // Add adds a point to the current line.
@@ -129,6 +143,7 @@ func (b *Builder) AddFields(names []NameID, t int64, v []float64) {
 
 // AddLines adds lines of one device, from the given line on. The k-th is at t[k], and its fields end before ends[k].
 func (b *Builder) AddLines(device DeviceID, line int, t []int64, ends []uint32, names []NameID, v []float64) {
+	b.visit(device)
 	at, firstStrip, firstRow := len(b.t), len(b.strips), len(b.rows)
 	b.rows, b.strips = roomFor(b.rows, len(t))[:firstRow+len(t)], roomFor(b.strips, len(v))[:firstStrip+len(v)]
 	b.t, b.v = roomFor(b.t, len(v))[:at+len(v)], append(roomFor(b.v, len(v)), v...)
@@ -198,4 +213,13 @@ func (b *Builder) stripsOf(r uint32) (from, to uint32) {
 		return b.rows[r].firstStrip, b.rows[r+1].firstStrip
 	}
 	return b.rows[r].firstStrip, uint32(len(b.strips))
+}
+
+// stripsIn returns those of a visit, and the place of the first in b.strips.
+func (b *Builder) stripsIn(v uint32) (from uint32, strips []strip) {
+	from = b.visits[v].firstStrip
+	if int(v)+1 < len(b.visits) {
+		return from, b.strips[from:b.visits[v+1].firstStrip]
+	}
+	return from, b.strips[from:]
 }

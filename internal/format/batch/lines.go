@@ -23,7 +23,7 @@ type fieldList struct {
 
 // lineOf returns the first point of a device that is a line with the last one's fields.
 func (b *Builder) lineOf(device uint32) (first uint32, ok bool) {
-	strips := b.onlyRow(device)
+	strips := b.onlyVisit(device)
 	if len(strips) == 0 || len(strips) != len(b.splitter.fields.names) {
 		return 0, false
 	}
@@ -40,29 +40,25 @@ func (b *Builder) lineOf(device uint32) (first uint32, ok bool) {
 	return first, true
 }
 
-// onlyRow returns the strips of a device that has one row, if those are many.
-func (b *Builder) onlyRow(device uint32) []strip {
+// onlyVisit returns the strips of a device that has one visit.
+func (b *Builder) onlyVisit(device uint32) (strips []strip) {
 	s := &b.splitter
-	r := s.firstRow[device]
-	if r == none || s.nextRow[r] != none {
-		return nil
+	if v := s.firstVisit[device]; v != none && s.nextVisit[v] == none {
+		_, strips = b.stripsIn(v)
 	}
-	if from, to := b.stripsOf(r); to-from >= orderedColumns {
-		return b.strips[from:to]
-	}
-	return nil
+	return strips
 }
 
-// noteFields takes the first strips of a device's columns. If it may be a line, the next ones are expected to have its fields.
-func (b *Builder) noteFields(device uint32, heads []uint32) {
-	strips, f := b.onlyRow(device), &b.splitter.fields
+// noteFields takes a device's columns. If it may be a line, the next ones are expected to have its fields.
+func (b *Builder) noteFields(device uint32, c *columns) {
+	strips, f := b.onlyVisit(device), &b.splitter.fields
 	isText := func(s strip) bool { return series.IsText(b.NameText(s.name)) } // whose codes may have to change
-	if len(strips) == 0 || len(strips) != len(heads) || b.strings.Bytes() > 0 && slices.ContainsFunc(strips, isText) {
+	if len(strips) < orderedColumns || len(strips) != len(c.names) || b.strings.Bytes() > 0 && slices.ContainsFunc(strips, isText) {
 		return
 	}
-	from, _ := b.stripsOf(b.splitter.firstRow[device])
+	from, _ := b.stripsIn(b.splitter.firstVisit[device])
 	f.names, f.order, f.number = f.names[:0], f.order[:0], f.number+1
-	for i, head := range heads {
+	for i, head := range c.strips {
 		f.names, f.order = append(f.names, strips[i].name), append(f.order, head-from)
 	}
 }

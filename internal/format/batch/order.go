@@ -14,39 +14,38 @@ const orderedColumns = 8
 type nameOrder struct {
 	rank    []uint32 // by the number of a name; empty until one is needed
 	present []uint64 // a bit for each rank
-	heads   []uint32 // by rank
+	sorted  []NameID // by rank
 }
 
 func (o *nameOrder) rankNames(names *dictionary) {
-	o.heads = filled(o.heads, names.len())
-	for i := range o.heads {
-		o.heads[i] = uint32(i)
+	o.sorted = resized(o.sorted, names.len())
+	for i := range o.sorted {
+		o.sorted[i] = NameID(i << 1)
 	}
-	slices.SortFunc(o.heads, func(x, y uint32) int { return bytes.Compare(names.at(x), names.at(y)) })
-	o.rank, o.present = filled(o.rank, names.len()), append(o.present[:0], make([]uint64, names.len()/64+1)...)
-	for rank, name := range o.heads {
-		o.rank[name] = uint32(rank)
+	slices.SortFunc(o.sorted, func(x, y NameID) int { return bytes.Compare(names.at(x.number()), names.at(y.number())) })
+	o.rank, o.present = resized(o.rank, names.len()), append(o.present[:0], make([]uint64, names.len()/64+1)...)
+	for rank, name := range o.sorted {
+		o.rank[name.number()] = uint32(rank)
 	}
 }
 
-// orderColumns takes the first strips of a device's columns, whose names all differ.
-func (b *Builder) orderColumns(heads []uint32) {
-	if len(heads) < orderedColumns {
+// sort takes those of a device's columns, which all differ.
+func (o *nameOrder) sort(ids []NameID, names *dictionary) {
+	if len(ids) < orderedColumns {
 		return
 	}
-	o := &b.splitter.byName
 	if len(o.rank) == 0 {
-		o.rankNames(&b.names)
+		o.rankNames(names)
 	}
 	least := uint32(none)
-	for _, p := range heads {
-		rank := o.rank[b.strips[p].name.number()]
-		o.heads[rank], least = p, min(least, rank)
+	for _, name := range ids {
+		rank := o.rank[name.number()]
+		o.sorted[rank], least = name, min(least, rank)
 		o.present[rank/64] |= 1 << (rank % 64)
 	}
-	for word := least / 64; len(heads) > 0; word++ {
+	for word := least / 64; len(ids) > 0; word++ {
 		for left := o.present[word]; left != 0; left &= left - 1 {
-			heads[0], heads = o.heads[64*int(word)+bits.TrailingZeros64(left)], heads[1:]
+			ids[0], ids = o.sorted[64*int(word)+bits.TrailingZeros64(left)], ids[1:]
 		}
 		o.present[word] = 0
 	}

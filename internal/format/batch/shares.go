@@ -18,10 +18,15 @@ func requestAt(ends []uint32, index uint32, guess int) int {
 
 // Requests returns, in order, those that have points in a Part from the last Split.
 func (b *Builder) Requests(part Part, ends []uint32) (requests []int) {
-	k := 0
-	for _, index := range b.Indexes(part) {
-		if k = requestAt(ends, index, k); len(requests) == 0 || requests[len(requests)-1] != k {
-			requests = append(requests, k)
+	s, k := &b.splitter, 0
+	for d, number := range s.deviceEncoder {
+		for v := s.firstVisit[d]; v != none && number == s.encoderOf[part.Group]; v = s.nextVisit[v] {
+			if _, strips := b.stripsIn(v); len(strips) > 0 {
+				for index := strips[0].start; index < strips[len(strips)-1].end; index = ends[k] {
+					k = requestAt(ends, index, k)
+					requests = append(requests, k)
+				}
+			}
 		}
 	}
 	slices.Sort(requests)
