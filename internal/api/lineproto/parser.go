@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
@@ -118,6 +119,7 @@ func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
 func (p *Parser) Parse(data []byte, last bool) int {
 	p.borrowScanner()
 	defer p.returnScanner()
+	vector.Prefetch(data[:min(len(data), scanAhead)])
 	rest := data
 	for len(rest) > 0 {
 		if p.skipping {

@@ -35,6 +35,8 @@ const (
 	shortFields = 64
 	// The scanner may load so many bytes before a field, and from its start on.
 	scanBefore, scanAfter = 32, 128
+	// It asks for the text so many bytes ahead.
+	scanAhead = 1 << 10
 )
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}

@@ -63,6 +63,10 @@ field:
 	CMPL R10, $const_scanFields
 	JAE  done
 
+	// A post has waited for its tick, and has left the cache.
+	PREFETCHT0 const_scanAhead(SI)
+	PREFETCHT0 (const_scanAhead+64)(SI)
+
 	// The key, as in nameTable.read.
 	VMOVDQU      (SI), Y0
 	VPCMPEQB     Y13, Y0, Y1
