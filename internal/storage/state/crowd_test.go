@@ -1,7 +1,6 @@
 package state
 
 import (
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,7 @@ import (
 )
 
 // BenchmarkCrowd times each step of many posts of 4 s that come at once, and are joined by fifties. The figures are
-// medians, in nanoseconds a point. That of the garbage collector is for a series, in one collection.
+// medians, in nanoseconds a point.
 func BenchmarkCrowd(b *testing.B) {
 	const devices, joined, groups, period = 3000, 50, 12, 4e9
 	for _, kind := range []string{"mixed", "scada", "lines"} {
@@ -76,9 +75,6 @@ func BenchmarkCrowd(b *testing.B) {
 						}
 					})
 				}
-				began := time.Now()
-				runtime.GC()
-				took["collect"] = append(took["collect"], float64(time.Since(began))/float64(g.s.SeriesCount()))
 			}
 			for step, all := range took {
 				b.ReportMetric(slices.Sorted(slices.Values(all))[len(all)/2], step)
