@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -75,6 +76,7 @@ type testNode struct {
 	endpoint *sim.Endpoint
 	gateway  *Gateway
 	worker   *worker.Worker
+	turns    *gate.Cores   // of its worker
 	drained  bool          // it has given up its replicas
 	behind   bool          // its replicas never reach the cut
 	damaged  bool          // all its files are
@@ -100,8 +102,10 @@ func newWorldOfCores(seed uint64, nodes, groups, cores int) *world {
 		n.endpoint = w.net.Attach(n.id, n.process)
 		endpoint, caches := wire.NewEndpoint(n.process, n.endpoint), cache.New(n.process, n.endpoint, pace.New(n.process, nil, nil), 96<<20)
 		peers := liveness.New(liveness.Config{Runtime: n.process, Net: n.endpoint, Cores: cores, Load: endpoint.Load})
+		n.turns = gate.NewCores(n.process, cores)
 		n.worker = worker.New(worker.Config{
 			Runtime: n.process, Net: rpc.Metered{Network: n.endpoint}, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Sides: lostSides{w}, Caches: caches, Peers: peers, Cores: cores,
+			Turns: n.turns,
 			Bug: func(err error, stack []byte) {
 				if !n.buggy {
 					w.Failf("%v\n%s", err, stack)

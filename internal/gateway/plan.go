@@ -227,7 +227,7 @@ func (q *query) absorb(into *scatter.Sites, next scatter.Sites) bool {
 		}
 	}
 	loses := func(owner cluster.NodeID) bool { return owner != 0 && !slices.Contains(shared, owner) }
-	if len(shared) == 0 || loses(q.nodes.Owner(into)) || loses(q.nodes.Owner(&next)) {
+	if len(shared) == 0 || loses(q.nodes.Owner(into)) || loses(q.nodes.Owner(&next)) || q.nodes.Lags(shared, into, &next) {
 		return false
 	}
 	if len(shared) < len(into.Nodes) {

@@ -41,6 +41,14 @@ func (p *Process) CPUTime() time.Duration {
 	return p.Cores.Busy
 }
 
+// ThreadClock is for sched.BeginStretch. It cannot tell without Cores, nor while a killed process unwinds.
+func (p *Process) ThreadClock() (thread int, ran time.Duration) {
+	if p.Cores == nil || p.world.current == nil {
+		return 0, 0
+	}
+	return 1, p.world.current.ran
+}
+
 // receive takes the time of a message. A ping too waits its turn, as it does on a starved machine.
 func (p *Process) receive() {
 	if p.Cores != nil {
@@ -53,6 +61,7 @@ func (p *Process) compute(d time.Duration) {
 		first := slices.Index(c.freeAt, slices.Min(c.freeAt))
 		c.freeAt[first] = max(c.freeAt[first], w.now) + min(d, quantum)
 		c.Busy += min(d, quantum)
+		w.current.ran += min(d, quantum)
 		p.Sleep(c.freeAt[first] - w.now)
 	}
 }

@@ -47,6 +47,7 @@ type task struct {
 	done    <-chan struct{}
 	timer   *timer
 	result  error
+	ran     time.Duration // on Cores
 }
 
 // NewProcess returns a process with no goroutines.

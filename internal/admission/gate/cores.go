@@ -18,6 +18,7 @@ type Cores struct {
 	rt       sched.Runtime
 	turns    *Gate
 	yielding yielding
+	speed    speed
 }
 
 // NewCores returns so many free ones.

@@ -6,12 +6,26 @@ import "time"
 type Stretch struct {
 	thread int
 	ran    time.Duration
+	clock  threadClocker // or nil for the system's
+}
+
+// threadClocker is a Runtime that tells for how long the running goroutine has computed, and a number for that.
+type threadClocker interface {
+	ThreadClock() (thread int, ran time.Duration)
+}
+
+func (s Stretch) read() (thread int, ran time.Duration) {
+	if s.clock != nil {
+		return s.clock.ThreadClock()
+	}
+	return threadClock()
 }
 
 // BeginStretch takes two system calls.
 func BeginStretch(rt Runtime) (s Stretch) {
-	if _, isReal := rt.(realRuntime); isReal {
-		s.thread, s.ran = threadClock()
+	s.clock, _ = rt.(threadClocker)
+	if _, isReal := rt.(realRuntime); isReal || s.clock != nil {
+		s.thread, s.ran = s.read()
 	}
 	return s
 }
@@ -22,7 +36,7 @@ func (s Stretch) Stolen(lasted time.Duration) time.Duration {
 	if s.thread == 0 {
 		return 0
 	}
-	thread, ran := threadClock()
+	thread, ran := s.read()
 	if thread != s.thread {
 		return 0
 	}

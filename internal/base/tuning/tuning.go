@@ -34,10 +34,17 @@ const (
 	HedgeAfter = 20 * time.Millisecond
 	// StuckAfter is the least time before work that has no second copy is planned anew, which discards its progress.
 	StuckAfter = 300 * time.Millisecond
-	// HedgeShare is the hedges that each answered call earns, so a full cluster gets at most that much fuller.
-	HedgeShare = 0.05
-	// HedgeBurst is the hedges that can be saved up: enough for all the calls that a node has open when it pauses.
-	HedgeBurst = 32
+	// HedgeShare is the part of the answered work that hedges may repeat, so a cluster gets at most that much fuller.
+	HedgeShare = 0.1
+	// HedgeBurst is the work for hedges that can be saved up: about that of a wide dashboard.
+	HedgeBurst = 400 * time.Millisecond
+	// MoveShare is how many silent or stuck calls may be given up for each that is answered.
+	MoveShare = 0.05
+	// MoveBurst is how many of those can be saved up: enough for all the calls that a node has open when it pauses.
+	MoveBurst = 32
+	// SlowCost is how much idler a node must be for each time as long that its cores take. It needs them for what no other
+	// can do: its posts, its replicas, and the answers to its own clients.
+	SlowCost = 20 * time.Millisecond
 	// LongestRetry is the longest pause between tries of work that every copy has failed.
 	LongestRetry = time.Second
 	// CallCost is what a call takes of cores, beside its work.

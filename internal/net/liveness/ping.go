@@ -53,7 +53,8 @@ func (t *Table) boundDistance(node cluster.NodeID, most time.Duration) {
 func (t *Table) servePing(context.Context, cluster.NodeID, []byte) ([]byte, error) {
 	load := t.cfg.Load()
 	reply := msgp.AppendDuration(msgp.AppendDuration(nil, load.Work), load.Disk)
-	return msgp.AppendUint16(msgp.AppendBool(reply, load.Cold), load.Classes), nil
+	reply = msgp.AppendUint16(msgp.AppendBool(reply, load.Cold), load.Classes)
+	return msgp.AppendUint8(msgp.AppendUint16(reply, load.Cores), load.Stolen), nil
 }
 
 // decodeLoad leaves the fields that a reply lacks at zero, and passes over those that it does not know.
@@ -61,7 +62,9 @@ func decodeLoad(reply []byte) (load Load) {
 	load.Work, reply, _ = msgp.ReadDurationBytes(reply)
 	load.Disk, reply, _ = msgp.ReadDurationBytes(reply)
 	load.Cold, reply, _ = msgp.ReadBoolBytes(reply)
-	load.Classes, _, _ = msgp.ReadUint16Bytes(reply)
+	load.Classes, reply, _ = msgp.ReadUint16Bytes(reply)
+	load.Cores, reply, _ = msgp.ReadUint16Bytes(reply)
+	load.Stolen, _, _ = msgp.ReadUint8Bytes(reply)
 	return load
 }
 

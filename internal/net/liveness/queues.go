@@ -49,7 +49,7 @@ func (t *Table) Transit() time.Duration {
 }
 
 func (t *Table) queue(p *peer) time.Duration {
-	return t.PerCore(p.load.Work) + p.load.Disk + tuning.TransitWeight*p.delay
+	return t.coreWait(p.load) + p.load.Disk + tuning.TransitWeight*p.delay
 }
 
 // surveyed is how many nodes a survey asks again, at most, and how many it draws by lot.

@@ -42,6 +42,8 @@ type Load struct {
 	Disk    time.Duration // until the reads that are queued now will be done
 	Cold    bool          // its files exceed its cache
 	Classes uint16        // a bit for each class of queries that makes up a good part of those queues
+	Cores   uint16        // that it was given; releases up to 0.7.0 do not say
+	Stolen  uint8         // the percentage of its latest turns on them in which something else ran
 }
 
 // Config is what a Table runs on. Only Runtime and Net are required.
@@ -49,7 +51,7 @@ type Config struct {
 	Runtime sched.Runtime
 	Net     rpc.Network
 	Log     *slog.Logger
-	Cores   int // of this node, and presumably of the others
+	Cores   int // of this node
 	Load    func() Load
 	// Disk returns how long this node's log writes now take. Others' disks are judged by that.
 	Disk func() time.Duration
@@ -105,6 +107,8 @@ type peer struct {
 	distance time.Duration // about the least that a call spends on its way there and back
 	delay    time.Duration // how much longer than that its latest answer was
 	holdUp   holdUp
+
+	late, lateAt time.Duration // see Table.Late
 }
 
 // stranger reports whether the node has been silent for so long that its connection may have been closed.
@@ -165,7 +169,7 @@ func (t *Table) Missed(id cluster.NodeID) bool {
 	return t.cfg.Disk != nil && t.Pulses.Failing(id, t.cfg.Disk()) || t.Absent(id) || t.Halted(id)
 }
 
-// PerCore returns how long some work keeps a whole node busy.
+// PerCore returns how long some work keeps all of this node busy.
 func (t *Table) PerCore(work time.Duration) time.Duration { return work / time.Duration(t.cfg.Cores) }
 
 // peer needs t.mu.
@@ -185,6 +189,7 @@ type Status struct {
 	CoreWait time.Duration // the part of that which it has reported for its cores
 	DiskWait time.Duration // and for its disk
 	Delay    time.Duration // how long its latest answer was held up on its way
+	Speed    Speed
 	Cold     bool
 	Stranger bool // a call would have to connect first
 	// OtherDomain says that it is in another failure domain than this node.
@@ -200,10 +205,13 @@ func (t *Table) Status(id cluster.NodeID) Status {
 	if id == t.Self() {
 		p.load, p.reported = own, now
 	}
-	s := Status{Health: p.verdict, Wait: t.wait(p, now), Cold: p.load.Cold || own.Cold, Stranger: id != t.Self() && p.stranger(now)}
+	if now-p.reported > tuning.Calm { // so a node that was slow is tried again
+		p.load.Stolen = 0
+	}
+	s := Status{Health: p.verdict, Wait: t.wait(p, now), Speed: t.speed(p.load), Cold: p.load.Cold || own.Cold, Stranger: id != t.Self() && p.stranger(now)}
 	s.OtherDomain = topo != nil && topo.Node(id).Domain != topo.Node(t.Self()).Domain
 	if now-p.reported <= tuning.ReportLife {
-		s.CoreWait, s.DiskWait, s.Delay = t.PerCore(p.load.Work), p.load.Disk, p.delay
+		s.CoreWait, s.DiskWait, s.Delay = t.coreWait(p.load), p.load.Disk, p.delay
 	}
 	// A new control leader reports nobody absent for a while, and a death often brings one.
 	dead := topo != nil && id != t.Self() && int(id) <= len(topo.Nodes) && topo.Node(id).Gone()
@@ -216,10 +224,12 @@ func (t *Table) Status(id cluster.NodeID) Status {
 }
 
 func (t *Table) wait(p *peer, now time.Duration) time.Duration {
-	if now-p.reported > tuning.ReportLife {
-		return t.PerCore(p.sent)
+	own := t.speed(p.load).Takes(p.sent)
+	var queue time.Duration
+	if age := now - p.reported; age <= tuning.ReportLife {
+		queue = max(0, t.coreWait(p.load)-age/2) + p.load.Disk // it is worked off, while others add to it
 	}
-	return t.PerCore(p.sent+p.load.Work) + p.load.Disk
+	return own + max(queue, p.lateness(now))
 }
 
 // Rank returns the nodes with the healthiest first, and otherwise in their order.
@@ -340,7 +350,7 @@ func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, l
 	p.hear(now)
 	p.load, p.reported = load, now
 	if took > 0 { // pings go mostly to the busiest
-		t.backlog += (t.PerCore(load.Work) + load.Disk - t.backlog) / 64
+		t.backlog += (t.coreWait(load) + load.Disk - t.backlog) / 64
 		t.diskBacklog += (load.Disk - t.diskBacklog) / 64
 	}
 	// A ping that comes back after its node was taken for down counts too. Otherwise, once all pings are that late,

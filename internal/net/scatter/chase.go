@@ -2,6 +2,7 @@ package scatter
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -33,14 +34,14 @@ func (r *round) chase(now time.Duration) {
 		patience = r.s.Patience()
 	}
 	for _, c := range r.open { // hedges are appended, and wait for the next look
-		age, late := now-c.sent, c.late+2*lag
-		if c.reads && r.s.view(c.node).Cold { // another copy would come from disk
-			late += tuning.CacheCost
+		age, late := now-c.sent, c.late+lag
+		if c.reads && r.s.view(c.node).Cold { // another copy would come from disk, which matters once disks have queues
+			late += min(tuning.CacheCost, 8*d.Peers.DiskBacklog())
 		}
 		if r.s.Far { // the node hedges its own requests, and another would only repeat them all
 			late += min(time.Second+time.Duration(len(c.tasks))*farTaskTime, mostFarTime)
 		}
-		stuck := max(tuning.StuckAfter, 4*(c.late+2*lag))
+		stuck := max(tuning.StuckAfter, 4*(c.overdue+2*lag))
 		if crowded {
 			stuck = max(stuck, tuning.LongestRetry)
 		}
@@ -48,18 +49,16 @@ func (r *round) chase(now time.Duration) {
 			r.s.observer.Stalled()
 		}
 		wedged := age > tuning.LongestRetry && d.Peers.Missed(c.node) // on busy machines, late can outlast the timeout
-		// Another node is worth asking if it would start well within the time that this one has had.
-		idle := age / 4
 		switch health := d.Peers.Await(c.node, c.sent); {
 		case age < tuning.PingAfter, age < patience && health != liveness.Down:
-		case health == liveness.Down || (health == liveness.Quiet || wedged) && d.takeHedge(0):
+		case health == liveness.Down || (health == liveness.Quiet || wedged) && d.takeMove(0):
 			r.s.LastFailure = fmt.Errorf("%s: %w", d.Peers.Name(c.node), errSilent)
 			r.giveUp(c, liveness.Shunned, "silent")
-		case age > stuck && !r.s.Far && !queued && r.s.standsOut(age) && d.takeHedge(forSilence/2):
+		case age > stuck && !r.s.Far && !queued && r.s.standsOut(age) && d.takeMove(forSilence):
 			d.Peers.Shun(c.node)
 			r.giveUp(c, liveness.Healthy, "stuck")
 		case age > late && !c.hedged && !crowded:
-			r.hedge(c, reach{worst: liveness.Healthy, wait: idle})
+			r.hedge(c, age, late)
 		}
 	}
 }
@@ -96,15 +95,26 @@ func (r *round) met() []time.Duration {
 }
 
 // hedge sends a late call's tasks to other copies as well. The first answer wins.
-func (r *round) hedge(c *call, within reach) {
-	r.s.Refresh()
+//
+// Another node is worth asking if it would start well within the time that this one has had. Each task needs such a
+// node, since a call is answered as a whole.
+func (r *round) hedge(c *call, age, late time.Duration) {
+	s, idler := r.s, reach{worst: liveness.Healthy, wait: age / 4}
+	s.Refresh()
 	tasks := slices.DeleteFunc(slices.Clone(c.tasks), r.isDone)
-	if !slices.ContainsFunc(tasks, func(i int32) bool { return r.s.choose(&r.tasks[i], within) >= 0 }) || !r.s.d.takeHedge(forSilence) {
+	movable := func(i int32) bool { return s.reaches(&r.tasks[i], idler) }
+	if !slices.ContainsFunc(tasks, movable) {
 		return
 	}
-	c.hedged = true
+	if !s.Far && !s.Matching {
+		s.d.Peers.Late(c.node, age-late/2)
+	}
+	if slices.ContainsFunc(tasks, func(i int32) bool { return !movable(i) }) || !s.d.takeHedge(c.work, float64(age)/float64(late)) {
+		return
+	}
+	c.hedged, idler.wait = true, math.MaxInt64
 	r.countMove("late")
-	r.send(tasks, within, c)
+	r.send(tasks, idler, c)
 }
 
 // giveUp stops counting on a call. Its answer is still welcome.

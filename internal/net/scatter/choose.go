@@ -16,6 +16,7 @@ type Sites struct {
 	Nodes  []cluster.NodeID // at most 64
 	Near   int              // the first Near have all the points; the others would have to fetch a file
 	Best   int              // if none is near, the first Best have the least to fetch
+	Copies bool             // even the near ones must copy some runs, so a second try moves those again
 	Key    uint64           // if not zero, names what the work reads from disk: see Session.Owner
 	Remote bool             // that lies in an object store, so it always has an owner
 	Weight time.Duration    // the work of all rounds, if the first is no guide to it
@@ -98,6 +99,11 @@ type view struct {
 // abroad reports whether some work should rather stay in this node's failure domain. Work that may miss the caches should not.
 func (v *view) abroad(at *Sites) bool { return v.OtherDomain && (at.Key == 0 || !v.Cold && !at.Remote) }
 
+// burden returns how long work would wait at the node, and what it costs besides if the node is slow.
+func (v *view) burden() time.Duration {
+	return v.Wait + time.Duration(float64(tuning.SlowCost)*(v.Speed.Slowness-1))
+}
+
 // view returns a pointer that is valid until the next call.
 func (s *Session) view(id cluster.NodeID) *view {
 	if int(id) >= len(s.places) {
@@ -137,17 +143,33 @@ func (s *Session) BestHealth(nodes []cluster.NodeID) liveness.Health {
 	return best
 }
 
+// leastBurden returns that of the healthy ones of some nodes. It is very long if there is none.
+func (s *Session) leastBurden(nodes []cluster.NodeID) time.Duration {
+	least := time.Hour
+	for _, id := range nodes {
+		if v := s.view(id); v.Health == liveness.Healthy {
+			least = min(least, v.burden())
+		}
+	}
+	return least
+}
+
+// Lags reports whether work that only the shared nodes can do would wait much longer than either of its two parts.
+func (s *Session) Lags(shared []cluster.NodeID, a, b *Sites) bool {
+	return s.leastBurden(shared) > max(s.leastBurden(a.NearNodes()), s.leastBurden(b.NearNodes()))+tuning.SpreadCost+2*s.backlog
+}
+
 // Price returns what it would cost to have work done on a node. Work that stays here moves no result.
 func (s *Session) Price(id cluster.NodeID) time.Duration {
 	switch v := s.view(id); {
 	case id == s.d.Peers.Self():
-		return v.Wait/2 - tuning.MoveCost
+		return v.burden() - v.Wait/2 - tuning.MoveCost
 	case v.planned:
-		return v.Wait
+		return v.burden()
 	case v.Stranger:
-		return v.Wait + s.spreadCost() + tuning.DialCost
+		return v.burden() + s.spreadCost() + tuning.DialCost
 	default:
-		return v.Wait + s.spreadCost()
+		return v.burden() + s.spreadCost()
 	}
 }
 
@@ -160,7 +182,8 @@ func (s *Session) Assign(id cluster.NodeID, work time.Duration) {
 	if id == s.d.Peers.Self() {
 		work *= 2 // Price halves only what was there before
 	}
-	s.view(id).Wait += s.d.Peers.PerCore(s.expected(work))
+	v := s.view(id)
+	v.Wait += v.Speed.Takes(s.expected(work))
 }
 
 func (s *Session) expected(work time.Duration) time.Duration {
@@ -235,13 +258,36 @@ func (r reach) allows(t *Task, k int, v *view) bool {
 // upTo reaches every node that is no worse than worst.
 func upTo(worst liveness.Health) reach { return reach{worst: worst, far: true, wait: math.MaxInt64} }
 
-// warm returns the index of the healthy node that did a task's work last, or -1.
+// reaches reports whether a task may go to some node.
+func (s *Session) reaches(t *Task, r reach) bool {
+	for k, id := range t.Nodes {
+		if r.allows(t, k, s.view(id)) {
+			return true
+		}
+	}
+	return false
+}
+
+// warm returns the index of the healthy node that did a task's work last, or -1. It passes over one that has since
+// become so much busier than another copy that reading the pages again is quicker.
 func (s *Session) warm(t *Task, r reach) int {
 	r.worst = liveness.Healthy
-	if k := slices.Index(t.NearNodes(), t.Last); k >= 0 && r.allows(t, k, s.view(t.Last)) {
+	k := slices.Index(t.NearNodes(), t.Last)
+	if k < 0 || !r.allows(t, k, s.view(t.Last)) {
+		return -1
+	}
+	if t.Remote || t.Copies {
 		return k
 	}
-	return -1
+	v := s.view(t.Last)
+	excess := v.burden() - s.spreadCost()
+	if excess > 0 && v.Cold {
+		excess -= s.loyalty(t.Sites)
+	}
+	if excess > 0 && excess > s.leastBurden(t.NearNodes()) {
+		return -1
+	}
+	return k
 }
 
 // choose returns the index of the best node for a task that it has not tried, or -1. A node that does not

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
@@ -103,9 +104,10 @@ func (r *round) planCalls(tasks []int32, within reach) {
 // no real queue beside the others'. Of such, it prefers those in this node's domain, and then those that are connected.
 func (s *Session) appendBest(best []int32, t *Task, within reach) []int32 {
 	within.worst = liveness.Healthy
+	heaviest := time.Duration(math.MaxInt64)
 	for k, id := range t.NearNodes() {
 		if v := s.view(id); within.allows(t, k, v) {
-			within.wait = min(within.wait, v.Wait+s.spreadCost())
+			heaviest = min(heaviest, v.burden()+s.spreadCost())
 		}
 	}
 	least := math.MaxInt
@@ -117,7 +119,7 @@ func (s *Session) appendBest(best []int32, t *Task, within reach) []int32 {
 		if v.abroad(t.Sites) {
 			tier += 2
 		}
-		if !within.allows(t, k, v) || tier > least {
+		if !within.allows(t, k, v) || v.burden() > heaviest || tier > least {
 			continue
 		}
 		if tier < least {

@@ -93,6 +93,7 @@ type call struct {
 	hedgeFor *call
 	sent     time.Duration
 	late     time.Duration // after sent
+	overdue  time.Duration // likewise
 
 	reads                 bool // files
 	second                bool // it is none of the round's first calls
@@ -242,7 +243,11 @@ func (r *round) start(c *call) {
 		s.Nodes++
 	}
 	s.Calls++
-	c.sent, c.late = d.rt.Now(), d.lateAfter(c.work)
+	c.sent = d.rt.Now()
+	c.late, c.overdue = d.limits(c.work)
+	if slices.ContainsFunc(c.tasks, func(i int32) bool { return r.tasks[i].Copies }) {
+		c.late = max(c.late, c.overdue)
+	}
 	r.open = append(r.open, c)
 	d.Peers.Sent(c.node, c.work)
 	d.rt.Go(func() {

@@ -107,12 +107,14 @@ func sitesOf(inputs [][]*Source) (at scatter.Sites) {
 	const mostNodes = 64
 	held := map[cluster.NodeID]int64{}
 	var home []cluster.NodeID
+	var all int64
 	for _, sources := range inputs {
 		for _, s := range sources {
 			if s.AtHome {
 				home = s.group.Replicas
 			}
 			for _, run := range s.runs {
+				all += 1 + s.Count/int64(len(s.runs))
 				for _, id := range s.group.Files[run].Holders {
 					if held[id] == 0 {
 						at.Nodes = append(at.Nodes, id)
@@ -130,5 +132,6 @@ func sitesOf(inputs [][]*Source) (at scatter.Sites) {
 	for at.Nodes = at.Nodes[:min(len(at.Nodes), mostNodes)]; at.Near < len(at.Nodes) && 8*held[at.Nodes[at.Near]] >= 7*held[at.Nodes[0]]; {
 		at.Near++
 	}
+	at.Copies = at.Near > 0 && 8*held[at.Nodes[0]] < 7*all
 	return at
 }

@@ -94,6 +94,9 @@ type replyHeader struct {
 	Queued   time.Duration
 	Parked   time.Duration
 	Stolen   time.Duration
+	// These are liveness.Load's Cores and Stolen.
+	Cores       uint16
+	StolenShare uint8
 }
 
 type ResolveRequest struct {

@@ -2783,8 +2783,8 @@ func (z *WorkTask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendDuration(o, z.Backlog)
 	o = msgp.AppendDuration(o, z.Took)
 	o = msgp.AppendDuration(o, z.Waited)
@@ -2810,6 +2810,8 @@ func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Queued)
 	o = msgp.AppendDuration(o, z.Parked)
 	o = msgp.AppendDuration(o, z.Stolen)
+	o = msgp.AppendUint16(o, z.Cores)
+	o = msgp.AppendUint8(o, z.StolenShare)
 	return
 }
 
@@ -2968,6 +2970,22 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Cores, bts, err = msgp.ReadUint16Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cores")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.StolenShare, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StolenShare")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2982,10 +3000,10 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *replyHeader) Msgsize() (s int) {
-	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Errors {
 		s += z.Errors[za0002].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint16Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize
+	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint16Size + msgp.Int64Size + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.Uint16Size + msgp.Uint8Size
 	return
 }

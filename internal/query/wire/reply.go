@@ -59,7 +59,7 @@ func (r *Reply) encode() []byte {
 	header := replyHeader{
 		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold, Classes: r.Load.Classes, Fetched: r.Fetched, Upkeep: r.Upkeep,
 		Took: r.Took, Waited: r.Waited, Used: r.Used, DiskUsed: r.DiskUsed, Sizes: make([]int, len(r.Results)),
-		Queued: r.Queued, Parked: r.Parked, Stolen: r.Stolen,
+		Queued: r.Queued, Parked: r.Parked, Stolen: r.Stolen, Cores: r.Load.Cores, StolenShare: r.Load.Stolen,
 	}
 	size := 0
 	for i, one := range r.Results {
@@ -88,7 +88,7 @@ func decodeReply(data []byte) (*Reply, error) {
 		return nil, fmt.Errorf("decode a reply: %w", err)
 	}
 	r := &Reply{
-		Load: liveness.Load{Work: header.Backlog, Disk: header.Disk, Cold: header.Cold, Classes: header.Classes},
+		Load: liveness.Load{Work: header.Backlog, Disk: header.Disk, Cold: header.Cold, Classes: header.Classes, Cores: header.Cores, Stolen: header.StolenShare},
 		Took: header.Took, Waited: header.Waited, Used: header.Used, DiskUsed: header.DiskUsed, Fetched: header.Fetched, Upkeep: header.Upkeep,
 		Results: make([]Result, len(header.Sizes)), Buffers: [][]byte{data},
 		Queued: header.Queued, Parked: header.Parked, Stolen: header.Stolen,

@@ -83,8 +83,10 @@ func (c *core) leave() {
 		c.held = false
 		if c.work != (sched.Stretch{}) {
 			lasted := t.rt.Now() - c.on.Began
+			stolen := c.work.Stolen(lasted)
 			t.timed.Add(int64(lasted))
-			t.stolen.Add(int64(c.work.Stolen(lasted)))
+			t.stolen.Add(int64(stolen))
+			t.cores.Timed(lasted, stolen)
 		}
 		t.used.Add(int64(c.on.Leave()))
 	}

@@ -4,6 +4,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"time"
 
@@ -109,7 +110,7 @@ func New(cfg Config) *Worker {
 // queue for the disk is of tasks.
 func (w *Worker) queues() liveness.Load {
 	load := liveness.Load{Work: w.cores.Wait() * time.Duration(w.cfg.Cores), Disk: w.cfg.Store.Backlog(), Cold: w.cfg.Store.Cold()}
-	load.Classes = w.cores.Common()
+	load.Classes, load.Cores, load.Stolen = w.cores.Common(), uint16(min(w.cfg.Cores, math.MaxUint16)), w.cores.Stolen()
 	if w.diskBound() {
 		load.Disk, load.Classes = load.Disk+w.open.Wait(), w.open.Common()
 	}

@@ -1,0 +1,53 @@
+package liveness
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+const (
+	// usualStolen is the percentage that a node's own messages and garbage collection may take of its turns.
+	usualStolen = 20
+	// mostStolen bounds what is believed of it.
+	mostStolen = 90
+)
+
+// Speed is how fast a node works.
+type Speed struct {
+	Cores int
+	// Slowness is how many times as long a core takes as it should. It is at least one.
+	Slowness float64
+}
+
+// Takes returns how long some work keeps the whole node busy.
+func (s Speed) Takes(work time.Duration) time.Duration {
+	return time.Duration(float64(work) * s.Slowness / float64(s.Cores))
+}
+
+// speed takes a node that has not told its cores to have as many as this one.
+func (t *Table) speed(load Load) Speed {
+	s := Speed{Cores: cmp.Or(int(load.Cores), t.cfg.Cores), Slowness: 1}
+	if load.Stolen > usualStolen {
+		s.Slowness = 100 / float64(100-min(load.Stolen, mostStolen))
+	}
+	return s
+}
+
+// coreWait returns how long a node's backlog keeps its cores busy. That is told in true time.
+func (t *Table) coreWait(load Load) time.Duration {
+	return load.Work / time.Duration(t.speed(load).Cores)
+}
+
+// Late notes that a call to a node is overdue by so much. New work is expected to wait as long, whatever the node
+// says: its reports are as late as its answers, and leave out a replica that is behind. That fades as a backlog does.
+func (t *Table) Late(id cluster.NodeID, by time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p, now := t.peer(id), t.rt.Now()
+	p.late, p.lateAt = max(p.lateness(now), min(by, tuning.ReportLife)), now
+}
+
+func (p *peer) lateness(now time.Duration) time.Duration { return max(0, p.late-(now-p.lateAt)/2) }
