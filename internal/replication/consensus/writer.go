@@ -87,28 +87,33 @@ func (h *Host) writeBatch(batch []write) error {
 			bytes += int64(e.Size)
 		}
 	}
-	if len(updates) > 0 {
-		began := h.rt.Now()
-		// A large write is not a stall: allow it 50 MB/s.
-		h.writer.begin(began + time.Duration(bytes)*20)
-		h.writer.writing.expect(diskPatience + time.Duration(bytes)*timePerByte)
-		err := h.disk.Write(updates)
-		h.writer.writing.rest()
-		if err != nil {
-			return err
+	tell := func() {
+		for _, b := range batch {
+			if b.done != nil {
+				b.done()
+			}
 		}
+	}
+	if len(updates) == 0 {
+		tell()
+		return nil
+	}
+	w, began := &h.writer, h.rt.Now()
+	// A large write is not a stall: allow it 50 MB/s.
+	w.begin(began + time.Duration(bytes)*20)
+	w.writing.expect(diskPatience + time.Duration(bytes)*timePerByte)
+	defer w.rest()
+	return h.disk.WriteAndTell(updates, func() {
+		w.writing.rest()
 		now := h.rt.Now()
-		h.writer.end(now)
+		w.end(now)
 		h.metrics.syncSeconds.Observe((now - began).Seconds())
 		h.metrics.logBytes.Add(float64(bytes))
 		h.segment.Store(h.disk.LastSegment())
-	}
-	for _, b := range batch {
-		if b.done != nil {
-			b.done()
-		}
-	}
-	return nil
+		tell()
+		w.begin(h.rt.Now()) // a sole voter has yet to sync its mark
+		w.writing.expect(diskPatience)
+	})
 }
 
 func (w *writer) begin(now time.Duration) {
@@ -122,6 +127,13 @@ func (w *writer) end(now time.Duration) {
 	defer w.mu.Unlock()
 	w.busy, w.took = false, max(now-w.began, 1) // a lag of zero means no write
 	w.tookTill = now + time.Second + w.took
+}
+
+func (w *writer) rest() {
+	w.writing.rest()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.busy = false
 }
 
 // lag says how slow the disk is at present.

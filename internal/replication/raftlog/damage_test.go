@@ -190,3 +190,24 @@ func TestASoleVoterNoticesAnOlderCopyOfItsLog(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestASoleVoterSyncsItsMarkAfterItsAnswerAndBeforeItsNextWrite(t *testing.T) {
+	cfg, disk := testConfig(), vfs.NewCrashableMem()
+	cfg.FS = disk
+	l, _ := open(t, cfg)
+	check(t, l.Write([]Update{{State: &State{Members: Members{Voters: []cluster.NodeID{1}}}}}))
+	durableMark := func() []byte { return must(readFile(disk.CrashClone(vfs.CrashCloneCfg{}), l.syncMarkPath())) }
+	before := durableMark()
+	check(t, l.WriteAndTell([]Update{{Entries: []Entry{entry(1, 1, 30)}}}, func() {
+		cfg.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+		if !slices.Equal(durableMark(), before) {
+			t.Error("the answer waited for the mark's sync")
+		}
+		if size := len(must(readFile(disk, l.segmentPath(1)))); int64(size) != l.valid {
+			t.Errorf("the segment was written up to %d after its sync at %d, which no durable mark covers", size, l.valid)
+		}
+	}))
+	if _, groups := open(t, cfg); len(groups[0].Entries) != 1 || slices.Equal(durableMark(), before) {
+		t.Errorf("a crash at the answer left %+v, and the mark is now %x", groups[0], durableMark())
+	}
+}

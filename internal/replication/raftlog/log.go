@@ -95,7 +95,10 @@ type Log struct {
 
 // Write makes all the updates durable, or none, and notes in each entry where it lies.
 // After an error the log must be closed.
-func (l *Log) Write(updates []Update) error {
+func (l *Log) Write(updates []Update) error { return l.WriteAndTell(updates, func() {}) }
+
+// WriteAndTell is Write, and calls stored as soon as the updates are durable, which may be a sync before it returns.
+func (l *Log) WriteAndTell(updates []Update, stored func()) error {
 	if l.valid >= l.cfg.SegmentBytes || l.chunks.key != 0 && l.votesAloneAfter(updates) {
 		if err := l.startSegment(l.salts(updates)); err != nil && !errors.Is(err, errNoDescriptor) { // the old segment then grows
 			return err
@@ -113,10 +116,21 @@ func (l *Log) Write(updates []Update) error {
 			l.putState(u.Group)
 		}
 	}
-	if err := l.commit(); err != nil {
+	err := l.sync()
+	marked := err == nil && l.writeSyncMark(updates)
+	if marked { // the mark need only be durable before the batch's last page is written again
+		stored()
+		_ = l.syncMark.SyncData()
+	}
+	if err == nil {
+		err = l.noteSynced()
+	}
+	if err != nil {
 		return fmt.Errorf("write %s: %w", l.segmentPath(l.last), err)
 	}
-	l.writeSyncMark(updates)
+	if !marked {
+		stored()
+	}
 	return nil
 }
 
@@ -149,8 +163,8 @@ func (l *Log) putState(group cluster.GroupID) {
 	l.put(head, nil)
 }
 
-// commit ends the batch and makes it durable.
-func (l *Log) commit() error {
+// sync ends the batch and makes it durable. noteSynced must follow.
+func (l *Log) sync() error {
 	l.put(binary.LittleEndian.AppendUint32(append(l.scratch[:0], kindEnd), l.count), nil)
 	if err := l.records.Flush(); err != nil {
 		return err
@@ -159,6 +173,10 @@ func (l *Log) commit() error {
 		return err
 	}
 	l.valid = l.records.Size()
+	return nil
+}
+
+func (l *Log) noteSynced() error {
 	l.put(binary.LittleEndian.AppendUint64(append(l.scratch[:0], kindSynced), l.salt), nil)
 	l.count = 0
 	return l.records.Flush()
@@ -198,7 +216,9 @@ func (l *Log) startSegment(salted bool) error {
 	for _, group := range slices.Sorted(maps.Keys(l.states)) {
 		l.putState(group)
 	}
-	err = l.commit()
+	if err = l.sync(); err == nil {
+		err = l.noteSynced()
+	}
 	if err == nil {
 		err = l.cfg.FS.Rename(aside, path)
 	}

@@ -194,7 +194,7 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(t *testing.T, rec, tail []byte) {
 		l, _ := open(t, testConfig())
 		l.put(slices.Clone(rec), nil)
-		check(t, l.commit())
+		check(t, errors.Join(l.sync(), l.noteSynced()))
 		l, groups, err := openSegment(t, append(must(readFile(l.cfg.FS, l.segmentPath(1))), tail...))
 		if err == nil {
 			for id, g := range groups {

@@ -58,25 +58,25 @@ func (l *Log) removeSyncMark() {
 	l.syncMark, l.marked = nil, err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
-// writeSyncMark follows the sync of a batch. A failure only leaves the sync mark behind.
-func (l *Log) writeSyncMark(batch []Update) {
+// writeSyncMark follows the sync of a batch, and reports whether the mark is to be synced. A failure only leaves it behind.
+func (l *Log) writeSyncMark(batch []Update) bool {
 	if !slices.ContainsFunc(batch, func(u Update) bool { return l.votesAlone(l.states[u.Group]) }) {
 		l.removeSyncMark()
-		return
+		return false
 	}
 	l.marked = true
 	if l.syncMark == nil {
 		file, err := l.cfg.FS.OpenReadWrite(l.syncMarkPath(), vfs.WriteCategoryUnspecified)
 		if err != nil {
-			return
+			return false
 		}
 		l.syncMark = file
 		_ = durable.SyncDir(l.cfg.FS, l.cfg.FS.PathDir(l.cfg.Dir))
 	}
 	le := binary.LittleEndian
 	data := le.AppendUint64(le.AppendUint64(l.scratch[:0], l.last), uint64(l.valid))
-	_, _ = l.syncMark.WriteAt(le.AppendUint64(data, xxhash.Sum64(data)), 0)
-	_ = l.syncMark.SyncData()
+	_, err := l.syncMark.WriteAt(le.AppendUint64(data, xxhash.Sum64(data)), 0)
+	return err == nil
 }
 
 // checkSyncMark fails if the log that was replayed ends before what was once synced.
