@@ -30,6 +30,7 @@ type leadership struct {
 	beats    int              // heartbeats still to send before going quiet
 	quiet    time.Duration    // since the last one
 	mark     uint64           // the commit index at the last tick; a follower that has it keeps up
+	flowed   bool             // it had moved since the tick before
 	laggards []cluster.NodeID // followers whose state machines are behind
 
 	changing      uint64         // the index of a membership change that is not yet applied
@@ -191,7 +192,10 @@ func (r *replica) tickLeader(now, elapsed time.Duration) {
 		return
 	}
 	followers := r.survey(now)
-	live, unsettled := 1, r.reading != nil || r.commit != r.mark
+	// While entries commit, their appends do all that a heartbeat would. One follows the last of them.
+	flowing := r.commit != r.mark
+	live, unsettled := 1, r.reading != nil || r.flowed && !flowing
+	r.flowed = flowing
 	for _, f := range followers {
 		if f.silent {
 			r.raft.ReportUnreachable(uint64(f.id))
@@ -200,7 +204,7 @@ func (r *replica) tickLeader(now, elapsed time.Duration) {
 		if r.members.IsVoter(f.id) {
 			live++
 		}
-		unsettled = unsettled || f.match < r.store.last().Index || f.behind
+		unsettled = unsettled || f.behind || f.match < r.store.last().Index && (!flowing || !f.keepsUp)
 	}
 	if live <= len(r.members.Voters)/2 {
 		r.host.Rouse() // Raft deposes it after some ticks
