@@ -2,7 +2,7 @@
 # The tick, and the log's segments and checkpoints.
 mutant tick-never-longer replication/control/tick.go 'if share > busyShare {' 'if false {' ./internal/sim/overload -run OnlyWhileSomeNodeIsBusy
 mutant tick-never-shorter replication/control/tick.go 'return min(needed, enough)' 'return needed' ./internal/sim/overload -run OnlyWhileSomeNodeIsBusy
-mutant tick-ignores-queries replication/control/tick.go '&& c.cfg.QueriesWait()' '&& false' ./internal/sim/overload -run AsSoonAsAQueryWaits
+mutant tick-ignores-queries replication/control/tick.go '&& c.cfg.QueriesWait()' '&& false' ./internal/sim/overload -run GrowsAsSoonAsAQueryWaits
 mutant log-unsalted replication/raftlog/state.go 'return uint32(h.Salt)' 'return 1' ./internal/replication/raftlog -run StaleBatches
 mutant log-spare-unsynced replication/raftlog/log.go 'l.publish(path, path+tempSuffix)' 'l.cfg.FS.Rename(path, path+tempSuffix)' ./internal/replication/raftlog -run OutlastsLossesOfPower
 mutant log-salted-early replication/raftlog/reuse.go ' && l.cfg.MayReuse()' '' ./internal/replication/raftlog -run OnlyOnceTheyMayBe
@@ -15,4 +15,6 @@ mutant backfill-takes-cores gateway/write/line.go 'case yields:' 'case yields &&
 mutant late-seals-all storage/home/seal.go 'if r.sealer.forLate {' 'if false {' ./internal/sim/overload -run SealOnlyTheirDevices
 mutant tick-below-a-trip replication/control/tick.go 'tick < LongestTick/4 &&' 'false &&' ./internal/sim/overload -run NoShorterThanSlowSyncs
 mutant replay-tiers storage/upkeep/merges.go ' && uint64(last-firstEnd) >= half/2' '' ./internal/storage/upkeep -run SealsOfAReplay
-mutant tick-ignores-batches replication/control/tick.go '|| c.takesBatches()' '' ./internal/sim/overload -run MostPostsAreBatches
+mutant tick-ignores-batches replication/control/tick.go '|| c.isThrifty()' '' ./internal/sim/overload -run MostPostsAreBatches
+mutant burst-in-steps gateway/write/pace.go 'if l.isPressed(now) &&' 'if false &&' ./internal/sim/overload -run BurstOfLivePosts
+mutant tick-ignores-a-queue gateway/write/travel.go ' || l.lanes[0].stands(began)' '' ./internal/sim/overload -run WhileALineStands

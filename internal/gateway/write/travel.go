@@ -49,7 +49,8 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 	l.mu.Lock()
 	began, every := l.rt.Now(), l.Tick()
 	size := int(min(max(l.lanes[0].present.within(3*tick/2, began), amplePoints), JoinedPoints))
-	step, quick, batches := l.stepFor(from, every), l.pacer.took < slow, l.pacer.takesBatches(began)
+	step, quick := l.stepFor(from, posts, every, began), l.pacer.took < slow
+	thrifty := l.pacer.takesBatches(began) || l.lanes[0].stands(began)
 	l.mu.Unlock()
 	parties := l.way.Load().divide(posts, size, l.rt.Wall().UnixNano(), quick)
 	answered := sync.OnceFunc(func() { l.noteAnswered(from, leaves) })
@@ -60,7 +61,7 @@ func (l *Line) depart(posts []*Post, from *platform, leaves time.Duration) {
 			if wait := leaves - l.rt.Now(); wait > 0 {
 				_ = sched.Sleep(context.Background(), l.rt, wait)
 			}
-			j.send(&Trip{OnTick: from.ticks, Step: step, Travel: travelFor(from, every), Batches: batches}, answered)
+			j.send(&Trip{OnTick: from.ticks, Step: step, Travel: travelFor(from, every), Thrifty: thrifty}, answered)
 		}
 		if from.ticks || len(parties) > 1 {
 			l.rt.Go(send)

@@ -20,7 +20,7 @@ type Trip struct {
 	Step     time.Duration // if not zero, leaders log them on the next multiple of this, with those of other trips
 	Travel   time.Duration // if not zero, they wait only for so long after the tick on which they left
 	Requests int           // that the parts are of; only those for several groups each gain by hubs
-	Batches  bool          // most of the gateway's requests are now large, so it wants the longest tick
+	Thrifty  bool          // the gateway wants the longest tick, as most of its requests are large, or its line stands
 
 	// Standing, if set, is asked about a part that a delete may have overtaken since Arrived.
 	Standing func(part int) Standing
@@ -53,8 +53,8 @@ func (t *Trip) land(part int, outcome batch.Outcome, err error) {
 // Send takes a trip's parts to their leaders. They may land after it has returned, and all do soon after ctx ends.
 func (c *Client) Send(ctx context.Context, trip *Trip) {
 	rt := c.cfg.Runtime
-	if trip.Batches {
-		c.cfg.Control.NoteBatches()
+	if trip.Thrifty {
+		c.cfg.Control.NoteThrift()
 	}
 	known, err := c.recentCut(ctx)
 	if err == nil && slices.ContainsFunc(trip.Parts, func(p batch.Part) bool { return int(p.Group) >= len(known) }) {

@@ -17,12 +17,15 @@ const (
 	busyShare = 0.6
 	// While a node serves queries, which even half-busy cores slow down, its use counts so many times.
 	queriedWeight = 2
+	// A round costs a node about ownRoundCost, and peerRoundCost for each other. Even a busy one affords roundsShare of its cores.
+	ownRoundCost, peerRoundCost = time.Millisecond, time.Millisecond / 2
+	roundsShare                 = 1.0 / 16
 	// useSpan is how long the use of the cores is watched for each decision.
 	useSpan = 200 * time.Millisecond
 	// needLife is how long a need counts. A node with writes repeats it with each cover.
 	needLife = 250 * time.Millisecond
-	// batchesLife is how long NoteBatches counts.
-	batchesLife = time.Second
+	// thriftLife is how long NoteThrift counts.
+	thriftLife = time.Second
 )
 
 // tickFor returns the tick that a node needs, if it has needed one so far, and has used some share of its cores at another.
@@ -38,6 +41,15 @@ func tickFor(needed, at time.Duration, share float64) time.Duration {
 	return min(needed, enough)
 }
 
+// busyTick returns the tick beyond which a node among so many saves next to nothing, however busy it is.
+func busyTick(cores, nodes int) time.Duration {
+	round, tick := ownRoundCost+time.Duration(nodes-1)*peerRoundCost, LongestTick/4
+	for tick < LongestTick && float64(round) > roundsShare*float64(cores)*float64(tick) {
+		tick *= 2
+	}
+	return tick
+}
+
 // tickOf reads a tick from a message. A release that sends none has only the longest.
 func tickOf(nanos int64) time.Duration {
 	if nanos <= 0 {
@@ -50,8 +62,8 @@ func tickOf(nanos int64) time.Duration {
 type pacing struct {
 	nanos atomic.Int64 // as the leader last said
 	cover atomic.Int64 // about the median time of a cover on a tick
-	// batchedUntil is the time until which the node's writes count as batches.
-	batchedUntil atomic.Int64
+	// thriftyUntil is the end of the last NoteThrift.
+	thriftyUntil atomic.Int64
 
 	mu          locks.Mutex[pacing]
 	needed      time.Duration
@@ -85,17 +97,24 @@ func (c *Client) Tick() time.Duration { return tickOf(c.pacing.nanos.Load()) }
 // IsTickShort reports whether the cluster has cores to spare for short waits. It then does not pause to share a sync.
 func (c *Client) IsTickShort() bool { return c.Tick() <= LongestTick/4 && !c.Topology().IsLarge() }
 
-// NoteBatches says that most of the node's writes now come in large requests. Their senders have chosen a low cost over a short wait.
-func (c *Client) NoteBatches() { c.pacing.batchedUntil.Store(int64(c.cfg.Runtime.Now() + batchesLife)) }
+// NoteThrift says that a low cost now matters more to the node's writes than a short wait.
+func (c *Client) NoteThrift() { c.pacing.thriftyUntil.Store(int64(c.cfg.Runtime.Now() + thriftLife)) }
 
-func (c *Client) takesBatches() bool {
-	return int64(c.cfg.Runtime.Now()) < c.pacing.batchedUntil.Load()
+func (c *Client) isThrifty() bool {
+	return int64(c.cfg.Runtime.Now()) < c.pacing.thriftyUntil.Load()
 }
 
-// neededTick is the longest on a node that cannot tell how busy it is, that takes batches, or whose queries wait for cores.
+// neededTick is the longest on a node that cannot tell how busy it is, or that is thrifty.
 func (c *Client) neededTick() time.Duration {
-	if c.cfg.Cores == 0 || c.takesBatches() || c.cfg.QueriesWait != nil && c.cfg.QueriesWait() {
+	if c.cfg.Cores == 0 || c.isThrifty() {
 		return LongestTick
+	}
+	busy := LongestTick
+	if t := c.Topology(); !t.IsLarge() {
+		busy = busyTick(c.cfg.Cores, len(t.Nodes))
+	}
+	if c.cfg.QueriesWait != nil && c.cfg.QueriesWait() {
+		return busy
 	}
 	queried := c.cfg.QueriesRun != nil && c.cfg.QueriesRun()
 	p, now, tick := &c.pacing, c.cfg.Runtime.Now(), c.Tick()
@@ -106,14 +125,17 @@ func (c *Client) neededTick() time.Duration {
 		return p.needed
 	}
 	used := sched.CPUTime(c.cfg.Runtime)
-	if used == 0 || p.needed == 0 {
+	switch {
+	case used == 0:
 		p.needed = LongestTick
-	} else if watched {
+	case p.needed == 0:
+		p.needed = busy
+	case watched:
 		share := float64(used-p.used) / float64(now-p.since) / float64(c.cfg.Cores)
 		if queried {
 			share *= queriedWeight
 		}
-		p.needed = max(tickFor(p.needed, p.at, share), p.shortestUseful())
+		p.needed = max(min(tickFor(p.needed, p.at, share), busy), p.shortestUseful())
 	}
 	p.at, p.since, p.used = max(tick, p.needed), now, used // the leader may be slow to say that it has granted the need
 	return p.needed

@@ -40,6 +40,14 @@ func TestTheTickSettlesWhereNoNodeIsBusy(t *testing.T) {
 	}
 }
 
+func TestABusyNodeNeedsALongerTickTheFewerItsCoresAndTheMoreItsPeers(t *testing.T) {
+	for _, c := range []struct{ cores, nodes, ms int }{{64, 3, 24}, {4, 6, 24}, {8, 18, 24}, {1, 4, 48}, {4, 16, 48}, {2, 16, 96}, {1, 60, 96}} {
+		if got := busyTick(c.cores, c.nodes); got != time.Duration(c.ms)*time.Millisecond {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
 func TestANodeOfAnEarlierReleaseKeepsTheLongestTick(t *testing.T) {
 	var leader needs
 	leader.note(int64(ShortestTick), time.Second)

@@ -13,6 +13,9 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
+// busyTick is that of three busy nodes of two cores.
+const busyTick = control.LongestTick / 4
+
 // livePosts is a fleet whose devices have each kept their point for a second.
 func (r *rig) livePosts(rate float64) *stream {
 	device := 0
@@ -74,10 +77,10 @@ func TestPostsWaitForLongTicksOnlyWhileSomeNodeIsBusy(t *testing.T) {
 				})
 			}
 			r.offer(6*time.Second, r.livePosts(1000))
-			r.Must(r.wantTick(control.LongestTick))
+			r.Must(r.wantTick(busyTick))
 
 			r.offer(4*time.Second, r.livePosts(1000))
-			if again := r.medianWait(1000); again > control.LongestTick/4 {
+			if again := r.medianWait(1000); again > control.LongestTick/4 || r.wantTick(control.ShortestTick) != nil {
 				r.World.Failf("with idle cores again, posts waited %v", again)
 			}
 		})
@@ -99,8 +102,49 @@ func TestTheTickIsLongestWhileMostPostsAreBatches(t *testing.T) {
 	})
 }
 
+// turbines is a fleet whose posts have 200 points that it has kept for a second.
+func (r *rig) turbines(rate float64) *stream {
+	device, fields := 0, "v=1"
+	for i := range 199 {
+		fields += fmt.Sprintf(",v%d=1", i)
+	}
+	return &stream{rate: rate, next: func() request {
+		device++
+		return request{"fleet", "/api/v2/write", fmt.Sprintf("m,id=%d %s %d\n", device%60, fields, r.Machines[0].Process.Wall().Add(-time.Second).UnixNano())}
+	}}
+}
+
+// The burst is several times what the line lets in at once, and 75 ms of work for the cores.
+func TestABurstOfLivePostsKeepsTheCoresBusy(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 6, func(r *rig) {
+			r.offer(3*time.Second, r.turbines(100))
+			burst := r.turbines(90_000)
+			r.offer(50*time.Millisecond, burst)
+			if took := slowest(burst.answered); took > 95*time.Millisecond || len(burst.refused) > 0 {
+				r.World.Failf("the slowest post took %v, and %d were refused", took, len(burst.refused))
+			}
+		})
+	})
+}
+
+func TestTheTickIsLongestWhileALineStands(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 6, func(r *rig) {
+			for _, c := range r.cores {
+				c.Slowness = 50
+			}
+			r.World.Main().Go(func() { r.offer(4*time.Second, r.turbines(2500)) })
+			r.Sleep(3500 * time.Millisecond)
+			r.Must(r.wantTick(control.LongestTick))
+		})
+	})
+}
+
 // The queries take so little time in all that the use of the cores would not show them.
-func TestTheTickIsLongestAsSoonAsAQueryWaitsForACore(t *testing.T) {
+func TestTheTickGrowsAsSoonAsAQueryWaitsForACore(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateOn(seed, 3, 6, func(r *rig) {
@@ -117,7 +161,7 @@ func TestTheTickIsLongestAsSoonAsAQueryWaitsForACore(t *testing.T) {
 				})
 			}
 			r.Sleep(60 * time.Millisecond)
-			r.Must(r.wantTick(control.LongestTick))
+			r.Must(r.wantTick(busyTick))
 		})
 	})
 }
@@ -144,7 +188,7 @@ func TestANodeThatServesQueriesKeepsMoreOfItsCoresIdle(t *testing.T) {
 			r.Must(r.wantTick(control.ShortestTick))
 			queried = true
 			r.offer(3*time.Second, r.livePosts(200))
-			r.Must(r.wantTick(control.LongestTick))
+			r.Must(r.wantTick(busyTick))
 		})
 	})
 }
