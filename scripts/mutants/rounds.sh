@@ -18,3 +18,6 @@ mutant replay-tiers storage/upkeep/merges.go ' && uint64(last-firstEnd) >= half/
 mutant tick-ignores-batches replication/control/tick.go '|| c.isThrifty()' '' ./internal/sim/overload -run MostPostsAreBatches
 mutant burst-in-steps gateway/write/pace.go 'if l.isPressed(now) &&' 'if false &&' ./internal/sim/overload -run BurstOfLivePosts
 mutant tick-ignores-a-queue gateway/write/travel.go ' || l.lanes[0].stands(began)' '' ./internal/sim/overload -run WhileALineStands
+mutant sluggish-leads replication/consensus/steer.go 'heir = s.fitHeir(s.want)' '' ./internal/sim/overload -run SluggishLeader
+mutant sluggish-regains net/liveness/pulses.go ' || ps.lateness.sluggish' '' ./internal/sim/overload -run SluggishLeader
+mutant all-sluggish net/liveness/sluggish.go '+2*others[len(others)/2]' '' ./internal/sim/overload -run AllSluggish

@@ -39,6 +39,7 @@ type Pulses struct {
 	list       []*partner    // sorted by id
 	jitter     time.Duration // how late this node's own timers have been lately
 	judged     time.Duration
+	lateness   lateness
 	bracedTill time.Duration // by this node or a peer
 
 	eager bool // this node has work
@@ -68,7 +69,7 @@ type partner struct {
 	verdicts    int  // that say so
 	shutOut     bool // for that
 	trial       trial
-	disk        time.Duration
+	disk, late  time.Duration
 	slower      slowness // its disk, than this node's
 	quicker     slowness
 	share, loan int64
@@ -141,8 +142,8 @@ func (ps *Pulses) Hear(from cluster.NodeID, m Pulse, now time.Duration) bool {
 		p.deadline = now + idleLimit
 	}
 	p.eager, p.deaf, p.disk, p.share, p.loan = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share, m.Loan
-	p.halted, p.stopping = m.Halted, m.Stopping
-	if m.HalfCut {
+	p.halted, p.stopping, p.late = m.Halted, m.Stopping, time.Duration(m.LateNanos)
+	if m.NoLead {
 		p.distrust(now)
 	}
 	if m.Braced {
@@ -236,6 +237,9 @@ func Stalled(disk, other time.Duration) bool { return disk > 200*time.Millisecon
 // Due calls send for each node that should get a pulse at this tick, with own and what this node thinks of that one.
 // A node that is braced tells them all.
 func (ps *Pulses) Due(now time.Duration, own Pulse, send func(cluster.NodeID, Pulse)) {
+	ps.mu.Lock()
+	own.LateNanos, own.NoLead = int64(ps.lateness.mean), own.NoLead || ps.lateness.sluggish
+	ps.mu.Unlock()
 	for _, p := range ps.due(nil, now, own.Braced) {
 		m := own
 		m.Watching, m.Eager, m.Deaf = p.watched, p.urgent, p.unheard || p.shutOut || own.Deaf

@@ -15,5 +15,6 @@ type Pulse struct {
 	Unused    int64 // keeps the places of the later fields
 	Stopping  bool  // it is about to stop, and wants no lead
 	Loan      int64 // the percentage by which each replica may pass what Share leaves for its recent points
-	HalfCut   bool  // see Table.HalfCut; it wants no lead
+	NoLead    bool  // it wants none: see Table.HalfCut and Pulses.Sluggish
+	LateNanos int64 // by how much its timers are, on average
 }

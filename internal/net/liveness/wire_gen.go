@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Pulse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBool(o, z.Watching)
 	o = msgp.AppendBool(o, z.Eager)
 	o = msgp.AppendBool(o, z.Deaf)
@@ -21,7 +21,8 @@ func (z *Pulse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Unused)
 	o = msgp.AppendBool(o, z.Stopping)
 	o = msgp.AppendInt64(o, z.Loan)
-	o = msgp.AppendBool(o, z.HalfCut)
+	o = msgp.AppendBool(o, z.NoLead)
+	o = msgp.AppendInt64(o, z.LateNanos)
 	return
 }
 
@@ -114,9 +115,17 @@ func (z *Pulse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.HalfCut, bts, err = msgp.ReadBoolBytes(bts)
+		z.NoLead, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "HalfCut")
+			err = msgp.WrapError(err, "NoLead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LateNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LateNanos")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -136,6 +145,6 @@ func (z *Pulse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Pulse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }

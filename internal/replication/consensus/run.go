@@ -45,6 +45,7 @@ func (h *Host) Run(ctx context.Context) error {
 		verdictAt := h.peers.Pulses.Judge(now, max(now-wakeAt, 0), disk, eager)
 		interval, elapsed := h.peers.Pulses.Interval(), time.Duration(0)
 		if now >= pulsedAt-pulsedAt%interval+interval { // on a beat, with the node's other loops
+			h.peers.Pulses.NoteTimer(max(now-wakeAt, 0))
 			pulsedAt, elapsed = now, min(now-pulsedAt, liveness.IdleInterval)
 			lag, deaf := disk, false
 			if stall := h.Stall(); stall != nil {
@@ -52,7 +53,7 @@ func (h *Host) Run(ctx context.Context) error {
 			}
 			h.peers.Pulses.Due(now, liveness.Pulse{
 				Deaf: deaf, DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced, Halted: h.halted.Load(),
-				Stopping: h.stopping.Load(), Loan: h.loan.Load(), HalfCut: h.peers.HalfCut(),
+				Stopping: h.stopping.Load(), Loan: h.loan.Load(), NoLead: h.peers.HalfCut(),
 			}, func(to cluster.NodeID, m liveness.Pulse) { h.send(to, kindPulse, 0, &m) })
 		}
 		wakeAt = min(verdictAt, pulsedAt-pulsedAt%interval+interval, h.tickReplicas(elapsed))

@@ -47,9 +47,12 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		if quicker := s.quickerHeir(); heir == 0 && quicker != 0 && r.host.peers.SlowDisk() {
 			heir = quicker
 		}
+		if heir == 0 && r.host.peers.Pulses.Sluggish() {
+			heir = s.fitHeir(s.want)
+		}
 	}
 	if heir != 0 && (r.transferUntil == 0 || now > r.transferUntil+transferPause) {
-		r.host.log.Info("handing over the lead", "group", r.group, "to", heir, "stalled", stalled)
+		r.host.log.Info("handing over the lead", "group", r.group, "to", heir, "stalled", stalled, "sluggish", r.host.peers.Pulses.Sluggish())
 		r.transferee, r.transferUntil = heir, now+transferLimit
 		r.raft.TransferLeader(uint64(heir))
 		r.host.Rouse()
@@ -155,13 +158,18 @@ func (s situation) worksWithout(node cluster.NodeID) bool {
 
 // heir returns the voter that should lead instead of this one, or zero.
 func (s situation) heir() cluster.NodeID {
+	if !slices.Contains(s.want, s.self) {
+		return s.fitHeir(s.want)
+	}
+	return s.fitHeir(s.want[:1]) // only the first is preferred
+}
+
+// fitHeir returns the first of some nodes that is fit to lead, or zero. Any disk will do if this node is leaving.
+func (s situation) fitHeir(nodes []cluster.NodeID) cluster.NodeID {
 	leaving := !slices.Contains(s.want, s.self)
-	for _, node := range s.want {
+	for _, node := range nodes {
 		if f, _ := s.follower(node); f.keepsUp && !f.behind && f.steady && (leaving || !f.slower) && s.members.IsVoter(node) {
 			return node
-		}
-		if !leaving {
-			break // only the first is preferred
 		}
 	}
 	return 0

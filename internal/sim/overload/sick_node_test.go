@@ -75,23 +75,25 @@ func TestALeaderOnASlowDiskHandsOverUntilThatIsMended(t *testing.T) {
 	}
 }
 
+// terms rises with each election.
+func (r *rig) terms() (sum uint64) {
+	for _, group := range r.topology.GroupIDs() {
+		sum += r.running[r.Machines[r.topology.Group(group).Replicas[0]-1].Process].Host.Status(group).Term
+	}
+	return sum
+}
+
 func TestDisksThatAreAllSlowMoveNoLead(t *testing.T) {
 	t.Parallel()
 	onSeeds(t, 5, 5, func(r *rig) error {
-		terms := func() (sum uint64) {
-			for _, group := range r.topology.GroupIDs() {
-				sum += r.running[r.Machines[r.topology.Group(group).Replicas[0]-1].Process].Host.Status(group).Term
-			}
-			return sum
-		}
 		r.Sleep(5 * time.Second)
-		before := terms()
+		before := r.terms()
 		for _, m := range r.Machines {
 			m.Disk.MinSync, m.Disk.MaxSync = 10*time.Millisecond, 150*time.Millisecond
 		}
 		r.Must(r.send(40*time.Second, 10, agentWrites(3)).failures())
-		if got := r.problems(); got != "" || terms() != before {
-			return fmt.Errorf("%d elections, and the problems %q", terms()-before, got)
+		if got := r.problems(); got != "" || r.terms() != before {
+			return fmt.Errorf("%d elections, and the problems %q", r.terms()-before, got)
 		}
 		return nil
 	})

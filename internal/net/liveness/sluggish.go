@@ -1,0 +1,60 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+)
+
+// A node whose threads wait for cores delays each hop of the writes and reads that it leads, and there are many. Its timers
+// are late by as much, so it compares those with its peers'.
+const (
+	// A node is sluggish once its timers have been late by lateMargin and twice its peers' median, for slowAfter more than not.
+	lateMargin = 2 * time.Millisecond
+	// mostLate is the most that one timer counts for, so that a pause is not taken for a lack of cores.
+	mostLate = 25 * time.Millisecond
+	// lateSamples is about how many timers make the mean.
+	lateSamples = 16
+)
+
+// lateness is the evidence that this node is sluggish.
+type lateness struct {
+	mean     time.Duration // zero until a timer has been late
+	excess   time.Duration // up to twice slowAfter
+	sluggish bool          // from when that reaches slowAfter until it is gone
+}
+
+// add takes how late a timer was, and the means of the peers that have told theirs. A verdict fades slowly, since
+// the node may be short of cores only in bursts, or only while it leads.
+func (l *lateness) add(late time.Duration, others []time.Duration) {
+	l.mean = max(l.mean+(min(late, mostLate)-l.mean)/lateSamples, 1)
+	slices.Sort(others)
+	switch {
+	case len(others) >= 2 && l.mean > lateMargin+2*others[len(others)/2]:
+		l.excess = min(l.excess+PulseInterval, 2*slowAfter)
+	case l.sluggish:
+		l.excess -= PulseInterval / idleFade
+	default:
+		l.excess = max(l.excess-PulseInterval, 0)
+	}
+	l.sluggish = l.excess >= slowAfter || l.sluggish && l.excess > 0
+}
+
+// NoteTimer takes how late the timer of a beat was. In a large cluster, no verdict would be worth its elections.
+func (ps *Pulses) NoteTimer(late time.Duration) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	var others []time.Duration
+	for _, p := range ps.list {
+		if !ps.large && p.watched && !p.unheard && p.late > 0 {
+			others = append(others, p.late)
+		}
+	}
+	ps.lateness.add(late, others)
+}
+
+// Sluggish reports whether this node has long waited for cores far more than most of its peers. It then wants no lead.
+func (ps *Pulses) Sluggish() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.lateness.sluggish
+}
