@@ -79,13 +79,13 @@ func (p *pacing) noteCover(took time.Duration) {
 	if int64(took) < median {
 		step = -step
 	}
-	p.cover.Store(min(median+step, int64(LongestTick/4)))
+	p.cover.Store(min(median+step, int64(LongestTick)))
 }
 
 // shortestUseful returns the tick below which more rounds save posts little. They take two or three times as long as their cover anyway.
 func (p *pacing) shortestUseful() time.Duration {
 	tick := ShortestTick
-	for tick < LongestTick/4 && tick < time.Duration(p.cover.Load()) {
+	for tick < LongestTick && tick < time.Duration(p.cover.Load()) {
 		tick *= 2
 	}
 	return tick
@@ -111,7 +111,7 @@ func (c *Client) neededTick() time.Duration {
 	}
 	busy := LongestTick
 	if t := c.Topology(); !t.IsLarge() {
-		busy = busyTick(c.cfg.Cores, len(t.Nodes))
+		busy = max(busyTick(c.cfg.Cores, len(t.Nodes)), c.pacing.shortestUseful())
 	}
 	if c.cfg.QueriesWait != nil && c.cfg.QueriesWait() {
 		return busy
@@ -135,7 +135,7 @@ func (c *Client) neededTick() time.Duration {
 		if queried {
 			share *= queriedWeight
 		}
-		p.needed = max(min(tickFor(p.needed, p.at, share), busy), p.shortestUseful())
+		p.needed = max(min(tickFor(p.needed, p.at, share), busy), min(p.shortestUseful(), LongestTick/4))
 	}
 	p.at, p.since, p.used = max(tick, p.needed), now, used // the leader may be slow to say that it has granted the need
 	return p.needed

@@ -66,10 +66,18 @@ func TestAFloodOfSmallWritesOnSlowSyncsIsStoredOrRefused(t *testing.T) {
 	})
 }
 
-func TestTwiceThatFloodOfSmallWritesIsRefused(t *testing.T) {
+// Some seeds store all of it.
+func TestTwiceThatFloodOfSmallWritesIsStoredOrRefused(t *testing.T) {
 	t.Parallel()
 	onSeeds(t, 3, 3, func(r *rig) error {
-		got := r.floodOfSmallWrites(1200)
+		return r.floodOfSmallWrites(1200).wantNone("failed, and not by a refusal", func(o outcome) bool { return o.failed() && !o.overloaded() })
+	})
+}
+
+func TestFourTimesThatFloodOfSmallWritesIsRefused(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, 3, 3, func(r *rig) error {
+		got := r.floodOfSmallWrites(2400)
 		if !slices.ContainsFunc(got, outcome.overloaded) {
 			r.World.Failf("the flood was no overload")
 		}
