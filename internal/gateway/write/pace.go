@@ -47,6 +47,7 @@ type pacer struct {
 	live               int // under way
 	cameAt, answeredAt time.Duration
 	waitedAt           time.Duration // see Line.isPressed
+	pressedAt          time.Duration // when that last began
 	crowdedAt          time.Duration
 	coming             meter         // work
 	comingLive         meter         // posts
@@ -126,7 +127,7 @@ func (l *Line) stepFor(from *platform, posts []*Post, every, now time.Duration) 
 	if from.ticks {
 		return min(every, longestStep)
 	}
-	if l.isPressed(now) && !l.lanes[0].stands(now) && slices.ContainsFunc(posts, func(p *Post) bool { return p.live && p.Unhurried }) {
+	if l.isPressed(now) && now-l.pacer.pressedAt < standTime && slices.ContainsFunc(posts, func(p *Post) bool { return p.live && p.Unhurried }) {
 		return 0
 	}
 	work := time.Duration(l.lanes[0].awayWork) * pointCost / time.Duration(l.cores)

@@ -65,6 +65,9 @@ func (l *Line) notePressure(p *Post, now time.Duration) {
 	if p.lane != &l.lanes[0] {
 		return
 	}
+	if now-l.pacer.waitedAt >= slow {
+		l.pacer.pressedAt = now
+	}
 	both := &l.pacer.usual
 	if l.pacer.waitedAt = now; len(both.onTick.posts) > 0 && l.isPressed(now) {
 		l.gather(&both.soon, both.onTick.points, both.onTick.posts...)
