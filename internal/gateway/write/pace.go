@@ -24,9 +24,9 @@ const (
 	// One that sends as fast as it is answered is soon behind, and from then on is not slowed.
 	buffered, onTime = 400 * time.Millisecond, 2 * time.Second
 	// A live write is in no hurry if another has come within companyTicks. At the shortest tick, where cores are to spare,
-	// at least one must also come in each few ticks on average.
-	companyTicks, fewTicks = 4, 2
-	companyTime            = companyTicks * tick
+	// at least one must also come in each tick on average.
+	companyTicks = 4
+	companyTime  = companyTicks * tick
 	// But if loneRun of them have each come within loneGap of the answer to the one before, they have one sender, who
 	// would wait for nobody.
 	loneRun, loneGap = 3, tick / 8
@@ -83,7 +83,7 @@ func (c *pacer) begin(p *Post, every, now time.Duration, wall int64) bool {
 	switch {
 	case p.Rested || p.First <= wall-int64(buffered) && p.Last >= wall-int64(onTime):
 		c.comingLive.add(1, now)
-		company := now-c.cameAt < companyTicks*every && (every > control.ShortestTick || c.comingLive.within(fewTicks*every, now) > 0)
+		company := now-c.cameAt < companyTicks*every && (every > control.ShortestTick || c.comingLive.within(every, now) > 0)
 		if c.run++; c.live > 0 || now-c.answeredAt > loneGap {
 			c.run = 0
 		}

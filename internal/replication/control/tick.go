@@ -12,7 +12,7 @@ import (
 // says how long a one it needs, and the leader passes on the longest. See journal/pacing.md.
 const (
 	// ShortestTick doubles up to LongestTick. So nodes that disagree for a moment still share the ticks of the longer one.
-	ShortestTick, LongestTick = LongestTick / 16, 96 * time.Millisecond
+	ShortestTick, LongestTick = LongestTick / 8, 96 * time.Millisecond
 	// busyShare is how much of a node's cores may be in use before its tick doubles.
 	busyShare = 0.6
 	// While a node serves queries, which even half-busy cores slow down, its use counts so many times.

@@ -16,11 +16,11 @@ func TestTheTickSettlesWhereNoNodeIsBusy(t *testing.T) {
 		loads := make([]load, 1+rng.IntN(5))
 		needed := make([]time.Duration, len(loads))
 		for i := range loads {
-			loads[i], needed[i] = load{0.7 * rng.Float64() * rng.Float64(), 0.02 * rng.Float64() * rng.Float64()}, ShortestTick<<rng.IntN(5)
+			loads[i], needed[i] = load{0.7 * rng.Float64() * rng.Float64(), 0.02 * rng.Float64() * rng.Float64()}, ShortestTick<<rng.IntN(4)
 		}
 		var leader needs
 		var ticks []time.Duration
-		tick := ShortestTick << rng.IntN(5)
+		tick := ShortestTick << rng.IntN(4)
 		for now := time.Duration(0); now < 20*useSpan; now += useSpan {
 			for i, l := range loads {
 				needed[i] = tickFor(needed[i], tick, use(l, tick))

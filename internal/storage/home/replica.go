@@ -137,7 +137,7 @@ func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (
 // patienceOf returns how long an entry may wait for a write, to share its syncs. Only those of seals and merges do, and only
 // while writes come that often.
 func (r *replica) patienceOf(entry state.Entry) time.Duration {
-	const patience = 2 * control.ShortestTick
+	const patience = control.ShortestTick
 	switch e := entry.(type) {
 	case *state.Seal, *state.Compact:
 	case *state.Begin:
