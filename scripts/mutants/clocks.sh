@@ -7,7 +7,7 @@ mutant clock-checksum-whole format/slice/rows.go 'return checksumOK(c.b[:c.at+cr
   $slices -run '^TestEachWayOfReadingFindsADamagedClock$'
 mutant clock-first format/slice/clock_line.go 'ok && l.base+l.unit*int64(dst[0]) == s.first' 'ok' \
   $slices -run '^TestAWholeBlockInTheWrongPlaceIsDamage$'
-mutant clock-record format/slice/clock_read.go 'checksumOK(b, clockPartSeed(r.id)) &&' '' \
+mutant clock-record format/slice/clock_read.go 'checksumOK(b, clockPartSeed(r.key)) &&' '' \
   $slices -run '^TestEveryByteOfFormat4IsChecked$'
 mutant clock-drift format/slice/clock_line.go 'return fits32(start) && fits32(step) && fits32(' 'return true || fits32(' \
   $slices -run '^TestAClockMayJumpOrChangePaceBetweenBlocks$'
@@ -21,9 +21,9 @@ mutant clock-stream format/slice/reader.go 's.b = nil' '' \
   ./internal/sampling/stitch -short
 mutant clock-purge storage/holder/merge.go 'm.runs[0].SharesClock() && !m.Gainless' 'false' \
   ./internal/storage/holder -run '^TestAPurgeCopiesNoClock$'
-mutant format-copied storage/holder/merge.go '&& (version == slice.Version4) == (m.Format == slice.Version4)' '' \
+mutant format-copied storage/holder/merge.go 'slice.Version4 <= version && version <= m.Format' 'slice.Version <= version' \
   ./internal/storage/holder -run '^TestAMergeWritesTheFormatThatItIsAskedFor$'
-mutant format-early storage/home/job.go 'if s.Control.Topology().Has(cluster.Version7) {' 'if true {' \
+mutant format-early storage/home/job.go 'case t.Has(cluster.Version8):' 'case true:' \
   ./internal/sim/promises -run '^TestLinesShrinkOnceTheVersionRises$'
 mutant format-settled storage/upkeep/format.go 's.state.Unsettle(files)' '_ = files' \
   ./internal/sim/promises -run '^TestLinesShrinkOnceTheVersionRises$'
