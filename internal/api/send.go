@@ -41,12 +41,16 @@ func (s *server) send(w *response, chunks source, release func()) {
 	defer pieces.Put(piece)
 	timer := time.AfterFunc(time.Hour, o.spool)
 	defer timer.Stop()
-	left := spoolAfter
+	left, corked := spoolAfter, false
 	for {
 		timer.Stop()
 		n, pace := o.next(piece[:])
 		if n == 0 {
 			return
+		}
+		if n == len(piece) && !corked {
+			corked = true
+			defer socket.Cork(w.request.Context())()
 		}
 		start := time.Now()
 		if left > 0 {
