@@ -148,13 +148,19 @@ func (q *query) handOver(bytes int64, encoding time.Duration) (sent func()) {
 }
 
 // encoderTurns returns chart.Answer.OnCore. An encoder with a quick reader never blocks, so without turns a few large
-// answers would keep all threads from other queries, and from the messages of writes.
-func (q *query) encoderTurns() func(step func()) {
+// answers would keep all threads from other queries, and from the messages of writes. The turns have the class of
+// the work that is left: in that of a long chart, each of an answer's dozens of chunks would wait for all shorter charts.
+func (q *query) encoderTurns(points int) func(step func()) {
+	return q.turns(min(q.cost.Class(), admission.Cost{Cores: time.Duration(points) * pointTime}.Class()))
+}
+
+// turns returns a function that runs a step of the gateway's own in a turn on a core, or nil if there are no turns.
+func (q *query) turns(class admission.Class) func(step func()) {
 	rt, cores, permit, born := q.gw.rt, q.gw.cfg.Turns, q.permit, q.began-q.headStart()
 	if cores == nil {
 		return nil
 	}
-	flow := admission.Flow{Client: q.client, Class: q.cost.Class()}
+	flow := admission.Flow{Client: q.client, Class: class}
 	var lastTurn atomic.Int64 // steps that wait side by side count once
 	return func(step func()) {
 		asked := rt.Now()

@@ -123,7 +123,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	if err != nil {
 		return nil, alsoNaming(err, q.sidesOutOfReach)
 	}
-	onCore := q.encoderTurns()
+	onCore := q.encoderTurns(held.points())
 	sent := q.handOver(held.bytes, encodingTime(held.points()))
 	release := sync.OnceFunc(func() {
 		wire.Recycle(held.buffers)

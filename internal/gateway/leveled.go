@@ -90,7 +90,7 @@ func (q *query) prepareLeveled(plans []plan) {
 	if len(jobs) == 0 {
 		return
 	}
-	onCore, rt, each := q.encoderTurns(), q.gw.rt, turnPoints/q.spec.Points+1
+	onCore, rt, each := q.turns(q.cost.Class()), q.gw.rt, turnPoints/q.spec.Points+1
 	if onCore == nil {
 		return
 	}
