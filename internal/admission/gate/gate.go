@@ -170,6 +170,15 @@ func (g *Gate) giveBack(f *flow, size int64) {
 	g.grant()
 }
 
+// Resize sets the capacity. Turns that no longer fit go on to their ends.
+func (g *Gate) Resize(capacity int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.account(g.rt.Now())
+	g.capacity, g.free = capacity, g.free+capacity-g.capacity
+	g.grant()
+}
+
 func (g *Gate) regrant() {
 	g.mu.Lock()
 	defer g.mu.Unlock()

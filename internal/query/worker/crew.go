@@ -18,6 +18,9 @@ import (
 const (
 	// readersPerCore bounds a crew that reads from the disk. That keeps it busy, and each further one would only take memory.
 	readersPerCore = 4
+	// On busy cores a read's end is noticed late, and so few would not keep one core at work. So a crew whose members nearly
+	// all wait may have up to mostReadersPerCore, while the disk's backlog is under quickDisk.
+	mostReadersPerCore, quickDisk = 16, 10 * time.Millisecond
 	// youngFor is about what it costs to park a task for the disk, and to read for it alone.
 	youngFor = 60 * time.Microsecond
 )
@@ -29,6 +32,7 @@ type crew struct {
 	call   *workCall
 	done   chan struct{}
 	shifts atomic.Int64 // that have begun
+	parked atomic.Int64
 
 	mu      locks.Mutex[crew]
 	chunks  []*chunk // in the order in which they are taken
@@ -116,13 +120,20 @@ func (s *shift) Place() (admission.Flow, time.Duration) {
 func (s *shift) Bill(disk time.Duration) { s.call.turn.disk.Add(int64(disk)) }
 
 func (s *shift) Park(wait func() error) error {
-	cfg := &s.call.worker.cfg
-	most := cfg.Tasks
+	cfg, c := &s.call.worker.cfg, &s.call.crew
+	most, parked := cfg.Tasks, int(c.parked.Add(1))
 	if !s.far {
-		most = min(most, readersPerCore*max(cfg.Cores, 4))
+		readers := readersPerCore * max(cfg.Cores, 4)
+		if parked+cfg.Cores > readers && cfg.Store.Backlog() < quickDisk {
+			readers = max(readers, min(parked+cfg.Cores, mostReadersPerCore*cfg.Cores))
+		}
+		most = min(most, readers)
 	}
-	s.call.crew.relieve(s.ctx, s.chunk, s.next, most)
-	return s.core.park(s.ctx, wait)
+	c.relieve(s.ctx, s.chunk, s.next, most)
+	return s.core.park(s.ctx, func() error {
+		defer c.parked.Add(-1)
+		return wait()
+	})
 }
 
 func (s *shift) Batch() *paged.Batch { return &s.batch }

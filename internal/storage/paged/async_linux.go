@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// asyncDepth is more than the reads that a Pager has in flight.
-	asyncDepth = 4 * inFlight / leastCost
+	// asyncDepth is the most reads that a Pager has in flight.
+	asyncDepth = mostInFlight / leastCost
 	tripReads  = longestRead / leastCost
 )
 

@@ -28,7 +28,7 @@ const (
 	leastCost = slice.DiskPrice
 	// longestRead keeps one read from holding up the others for more than about a millisecond.
 	longestRead = 512 << 10
-	// inFlight keeps a disk busy. The rest wait here, where their order can be chosen.
+	// inFlight keeps a usual disk busy. The rest wait here, where their order can be chosen.
 	inFlight = 64 * leastCost
 	// stallLimit is how long a read may take before another copy is the better hope.
 	stallLimit = 500 * time.Millisecond
@@ -57,6 +57,7 @@ type Pager struct {
 
 	mu         locks.Mutex[Pager]
 	queued     int64         // the cost of the reads that wait or run
+	depth      int64         // the cost that may be in flight
 	running    int           // reads
 	progressAt time.Duration // when a read last ended, or began on an idle disk
 	busy, done float64       // lately: the time that the disk worked, and the cost of what it read
@@ -67,7 +68,7 @@ type evicter interface{ Evicting() bool }
 
 // New returns a Pager for the files of fs.
 func New(rt sched.Runtime, fs vfs.FS, metrics prometheus.Registerer) *Pager {
-	p := &Pager{rt: rt, gate: gate.New(rt, inFlight), disk: newDisk(fs)}
+	p := &Pager{rt: rt, gate: gate.New(rt, inFlight), depth: inFlight, disk: newDisk(fs)}
 	p.evicter, _ = fs.(evicter)
 	p.cache.limit.Store(usualCache)
 	with := promauto.With(metrics)
@@ -141,7 +142,7 @@ func (p *Pager) Stalled() bool {
 func (p *Pager) patience() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return max(stallLimit, time.Duration(2*inFlight*p.busy/max(p.done, 1)))
+	return max(stallLimit, time.Duration(2*float64(p.depth)*p.busy/max(p.done, 1)))
 }
 
 // enqueue returns about how long the read will keep the disk busy.
@@ -163,12 +164,13 @@ func (p *Pager) began(reads int) {
 }
 
 // ended learns the disk's speed from some of those.
-func (p *Pager) ended(reads int, cost int64) {
+func (p *Pager) ended(t *trip, reads int, cost int64) {
 	memory := 1 - float64(reads)/500 // about the last so many count
 	now := p.rt.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.busy, p.done = p.busy*memory+float64(now-p.progressAt), p.done*memory+float64(cost)
 	p.running, p.progressAt = p.running-reads, now
+	p.learnDepth(cost, now-time.Duration(t.began.Load()-1))
 	p.paidAt.Store(min(max(p.paidAt.Load(), int64(now))+cost*int64(time.Second)/coldRate, int64(now+coldFor)))
 }

@@ -1,7 +1,6 @@
 package paged
 
 import (
-	"context"
 	"fmt"
 	"sync/atomic"
 
@@ -148,14 +147,14 @@ func (p *Pager) loadRest(t *trip, requests []request) {
 		}
 	}
 	if cost > 0 {
-		p.ended(len(requests)-len(left), cost)
+		p.ended(t, len(requests)-len(left), cost)
 	}
 	if len(left) == 0 {
 		p.leave(t)
 		return
 	}
 	p.rt.Go(func() {
-		p.loadApart(t.ctx, left)
+		p.loadApart(t, left)
 		p.leave(t)
 	})
 }
@@ -172,15 +171,15 @@ func (p *Pager) goesDirect(q *request) bool {
 }
 
 // loadApart gives each request a goroutine to wait in.
-func (p *Pager) loadApart(ctx context.Context, requests []request) {
+func (p *Pager) loadApart(t *trip, requests []request) {
 	_ = sched.Each(p.rt, len(requests), len(requests), func(k int) error { // each has its own error
 		q, r := &requests[k], requests[k].read
 		if r.file.remote != nil {
-			r.err = q.fetch(ctx)
+			r.err = q.fetch(t.ctx)
 		} else if err := p.disk.read(r.file, q.buffers, q.from, q.size, q.direct); err != nil {
 			r.err = r.file.unreadable(q.from, err)
 		}
-		p.ended(1, diskCost(q.size))
+		p.ended(t, 1, diskCost(q.size))
 		return nil
 	})
 }

@@ -33,7 +33,7 @@ type orders struct {
 	pager  *Pager
 	task   Task
 	ctx    context.Context
-	cancel context.CancelFunc // nil until the first trip
+	cancel context.CancelFunc // nil until the first trip that can be dropped
 	next   *trip              // leaves when it is full, or the task waits
 	far    []*trip            // likewise
 }
@@ -135,14 +135,14 @@ func (o *orders) end() {
 
 func (o *orders) send(t *trip) {
 	p := o.pager
-	if o.cancel == nil {
-		o.ctx, o.cancel = p.rt.WithTimeout(o.ctx, 1000*time.Hour)
-	}
 	var born time.Duration
 	t.flow, born = o.task.Place()
-	t.ctx = o.ctx
 	o.task.Bill(t.busy)
-	if p.needsNoThread(t) && p.gate.TryAcquire(t.flow, t.cost) {
+	atOnce := p.needsNoThread(t) && p.gate.TryAcquire(t.flow, t.cost)
+	if o.cancel == nil && (!atOnce || slices.ContainsFunc(t.reads, func(r *read) bool { return r.file.remote != nil })) {
+		o.ctx, o.cancel = p.rt.WithTimeout(o.ctx, 1000*time.Hour)
+	}
+	if t.ctx = o.ctx; atOnce {
 		p.load(t)
 		return
 	}
