@@ -129,6 +129,9 @@ func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v [
 	if len(t) > 0 {
 		p.addSource(source{loose: columns{t, v}, size: len(t), first: t[0], last: t[len(t)-1]}, first, last)
 	}
+	if p.err != nil {
+		return
+	}
 	if len(p.sources) > 1 { // the call alone has a large frame
 		slices.SortFunc(p.sources, func(a, b source) int { return cmp.Compare(a.first, b.first) })
 	}
@@ -160,7 +163,7 @@ func (p *Part) addMasked(run *slice.Run, hole *manifest.Hole, first, last int64)
 }
 
 func (p *Part) addSource(s source, first, last int64) {
-	if s.size == 0 || max(s.first, first) > min(s.last, last) {
+	if p.err != nil || s.size == 0 || max(s.first, first) > min(s.last, last) {
 		return
 	}
 	s.to = s.size
@@ -170,12 +173,17 @@ func (p *Part) addSource(s source, first, last int64) {
 	needed := !p.OnlyCounted || first > s.first || last < s.last
 	if needed && !s.isLoose() && !s.run.ReadWholeAhead(0) && first > s.first && last < s.last {
 		s.atHand = added.open().ReadTimesAhead(first, last)
+		if !s.atHand && s.run.HasTier() && !s.run.Even() { // so that both ranks take one wait
+			added.open().ReadRanksAhead([]int64{first, last + 1})
+		}
 	}
 	if first > s.first {
-		s.from, s.first = added.rank(first), first
+		s.from, p.err = added.tryRank(first)
+		s.first = first
 	}
-	if last < s.last {
-		s.to, s.last = added.rank(last+1), last
+	if last < s.last && p.err == nil {
+		s.to, p.err = added.tryRank(last + 1)
+		s.last = last
 	}
 	*added = s
 	if s.from >= s.to {
@@ -269,12 +277,22 @@ func (p *Part) At(i int) (point Point) {
 		return Point{}
 	}
 	defer p.catch()
-	return p.at(i)
+	s := p.spansOf(i, i+1)[0]
+	if !s.isLoose() && !s.isEnd() { // a read that is put off is usual here, and a panic takes microseconds
+		if _, p.err = s.open().LeafOutline(s.i / slice.LeafLen); p.err != nil {
+			return Point{}
+		}
+	}
+	return s.firstPoint()
 }
 
-func (p *Part) at(i int) Point {
-	s := p.spansOf(i, i+1)[0]
-	if s.run.HasTier() && (s.i == 0 || s.j == s.size) {
+func (p *Part) at(i int) Point { return p.spansOf(i, i+1)[0].firstPoint() }
+
+// isEnd reports whether a span of one point is at an end of a run with a tier.
+func (s span) isEnd() bool { return s.run.HasTier() && (s.i == 0 || s.j == s.size) }
+
+func (s span) firstPoint() Point {
+	if s.isEnd() {
 		return s.end(s.i > 0)
 	}
 	return s.point(s.i)

@@ -70,17 +70,23 @@ func (s *source) levelsFor(n int) int {
 
 // rank returns the index of the first of the Part's points in s that is not earlier than t.
 func (s *source) rank(t int64) int {
+	i, err := s.tryRank(t)
+	must(err)
+	return i
+}
+
+// tryRank is rank for where a read is often put off, as a panic takes microseconds.
+func (s *source) tryRank(t int64) (int, error) {
 	switch {
 	case t <= s.first:
-		return s.from
+		return s.from, nil
 	case t > s.last:
-		return s.to
+		return s.to, nil
 	case s.isLoose():
-		return slice.Search(s.loose.t, t)
+		return slice.Search(s.loose.t, t), nil
 	}
 	i, err := s.open().Rank(t)
-	must(err)
-	return min(max(i, s.from), s.to)
+	return min(max(i, s.from), s.to), err
 }
 
 // addRanks adds to ranks how many of the Part's points in s are earlier than each of the ascending times.
