@@ -143,6 +143,14 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 	return add, func() ([]manifest.Built, error) { return w.Close(ctx) }
 }
 
+// tabulate returns the tables of a seal's or a merge's files, unless some node may not know those.
+func (r *replica) tabulate(files []manifest.Built) []state.LoggedTable {
+	if !r.svc.Control.Topology().Has(cluster.Version8) {
+		return nil
+	}
+	return r.state.Tabulate(files)
+}
+
 // liveJobs returns the jobs whose files may yet be logged.
 func (r *replica) liveJobs() []uint64 {
 	others := r.proposedJobs()

@@ -148,9 +148,6 @@ func (r *replica) logFiles(ctx context.Context, entry state.Entry) (*state.Resul
 	if err := r.readyFiles(ctx, entry); err != nil {
 		return nil, err
 	}
-	if r.svc.Control.Topology().Has(cluster.Version8) {
-		r.state.Tabulate(entry)
-	}
 	_, result, err := r.propose(ctx, entry, nil)
 	return result, err
 }

@@ -59,6 +59,7 @@ func (r *replica) buildMerges(ctx context.Context, merges []*manifest.Merge, poi
 		}
 		entry.Files = append(entry.Files, files...)
 	}
+	entry.Tables = r.tabulate(entry.Files)
 	return entry, nil
 }
 

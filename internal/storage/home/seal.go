@@ -156,7 +156,10 @@ func (r *replica) sealDevices(ctx context.Context, index uint64, only []string) 
 			return nil, err
 		}
 		files, err := finish()
-		return &state.Seal{Job: job, Files: files, Only: only}, err
+		if err != nil {
+			return nil, err
+		}
+		return &state.Seal{Job: job, Files: files, Only: only, Tables: r.tabulate(files)}, nil
 	})
 	if err == nil && result.Stale {
 		err = cluster.Errorf(cluster.Unavailable, "group %d changed its leader or its retention during a seal", r.group)

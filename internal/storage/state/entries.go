@@ -105,7 +105,7 @@ type Seal struct {
 	// Only, unless it is empty, is the devices whose points it takes, each once. It needs cluster.Version7.
 	Only []string
 	// Tables, unless it is empty, has the runs of each file: see State.Tabulate.
-	Tables []loggedTable
+	Tables []LoggedTable
 }
 
 // Bulk adds files whose points were new as of index Checked.
@@ -131,7 +131,7 @@ type Compact struct {
 	Files  []manifest.Built
 	// PieceOf is written and read only by leaders of release 0.6.1 and before. The files keep it.
 	PieceOf []uint64
-	Tables  []loggedTable // as in Seal
+	Tables  []LoggedTable // as in Seal
 }
 
 // Tidy forgets the states before Floor that are not pinned, and closes jobs that were given up.

@@ -903,7 +903,7 @@ func (z *Compact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Tables) >= int(zb0005) {
 			z.Tables = (z.Tables)[:zb0005]
 		} else {
-			z.Tables = make([]loggedTable, zb0005)
+			z.Tables = make([]LoggedTable, zb0005)
 		}
 		for za0004 := range z.Tables {
 			bts, err = z.Tables[za0004].UnmarshalMsg(bts)
@@ -2087,7 +2087,7 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Tables) >= int(zb0004) {
 			z.Tables = (z.Tables)[:zb0004]
 		} else {
-			z.Tables = make([]loggedTable, zb0004)
+			z.Tables = make([]LoggedTable, zb0004)
 		}
 		for za0003 := range z.Tables {
 			bts, err = z.Tables[za0003].UnmarshalMsg(bts)

@@ -17,9 +17,11 @@ import (
 type frozen struct {
 	// These never change.
 	applied  uint64
-	header   []byte // a storedState without the next three
+	header   []byte // a storedState without what the next five have
 	files    []storedFile
 	arrivals []*Arrivals
+	sparings sparings
+	losses   losses
 	index    *index // see index.listed
 	size     int    // about that of the series
 
@@ -47,6 +49,7 @@ func (s *State) freeze(forHash bool) *frozen {
 	}
 	f := &frozen{
 		applied: s.Applied, files: header.Files, arrivals: slices.Clone(header.Arrivals),
+		sparings: sparings{byID: s.sparings.byID.freeze()}, losses: s.losses.freeze(),
 		index: s.index.listed(), size: int(s.HeadBytes) + header.Series*48,
 		left: s.index.series, saved: map[*record]storedSeries{}, devices: map[*device]bool{},
 	}
@@ -60,11 +63,17 @@ func (s *State) freeze(forHash bool) *frozen {
 
 // appendHeader needs no lock. It leaves room for so many more bytes.
 func (f *frozen) appendHeader(data []byte, more int) []byte {
-	bulk := storedState{Files: f.files, Arrivals: f.arrivals, Gaps: f.index.gaps()}
+	bulk := storedState{Files: f.files, Arrivals: f.arrivals, Gaps: f.index.gaps(), Sparings: f.sparings.stored(), Losses: f.losses.stored()}
 	data = buffers.Grow(data, len(f.header)+bulk.Msgsize()+more)
 	buffers.Supply(data[len(data):cap(data)])
 	fields, rest, _ := msgp.ReadMapHeaderBytes(f.header)
-	data = msgp.AppendMapHeader(data, fields)
+	all := fields // the last two are left out if they are empty
+	for _, has := range [...]bool{bulk.Sparings != nil, bulk.Losses != nil} {
+		if has {
+			all++
+		}
+	}
+	data = msgp.AppendMapHeader(data, all)
 	for range fields {
 		key, value, _ := msgp.ReadStringZC(rest)
 		data = append(data, rest[:len(rest)-len(value)]...)
@@ -79,6 +88,12 @@ func (f *frozen) appendHeader(data []byte, more int) []byte {
 		default:
 			data = buffers.Append(data, value[:len(value)-len(rest)])
 		}
+	}
+	if bulk.Sparings != nil {
+		data = appendList(msgp.AppendString(data, "Sparings"), bulk.Sparings, func(one *Sparing) msgp.Marshaler { return one })
+	}
+	if bulk.Losses != nil {
+		data, _ = bulk.Losses.MarshalMsg(msgp.AppendString(data, "Losses"))
 	}
 	return data
 }
@@ -111,7 +126,7 @@ func (s *State) appendSeries(data []byte, f *frozen) (_ []byte, more bool) {
 
 func (s *State) encodeStep(data []byte, f *frozen) []byte {
 	step := f.left[:min(len(f.left), seriesPerStep)]
-	for _, r := range step {
+	for r := range s.eachOf(step) {
 		stored, saved := f.saved[r]
 		if !saved {
 			stored = f.store(r)
@@ -121,7 +136,6 @@ func (s *State) encodeStep(data []byte, f *frozen) []byte {
 		}
 		data, _ = stored.MarshalMsg(data)
 	}
-	s.progress.Add(uint64(len(step)))
 	if f.left = f.left[len(step):]; len(f.left) == 0 {
 		s.thaw(f)
 	}

@@ -10,11 +10,13 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 // BenchmarkHolds times the steps that keep a large group's next entry waiting, in milliseconds. Devices have 60 series,
-// and post each 4 s. There are 24 s of posts in each seal, and 4 s more while it is built. Work that is done aside holds up nothing.
+// and post each 4 s. There are 24 s of posts in each seal, and 4 s more while it is built. Each series has expired points.
+// Work that is done aside holds up nothing.
 func BenchmarkHolds(b *testing.B) {
 	for _, kind := range []string{"mixed", "lines"} {
 		for _, devices := range []int{2500, 10000} {
@@ -27,6 +29,7 @@ func BenchmarkHolds(b *testing.B) {
 				g.s.CodeRows(0)
 				g.post(70 * time.Second) // by then all series are known
 				g.seal()
+				g.spare()
 				for clear(g.took); b.Loop(); {
 					g.round()
 				}
@@ -54,8 +57,7 @@ func (g *largeGroup) time(step string, do func()) {
 func (g *largeGroup) apply(entry []byte) { g.s.Apply(g.s.Applied+1, 1, entry) }
 
 func (g *largeGroup) timeEntry(step string, e Entry) {
-	g.s.Tabulate(e)
-	entry := Encode(e, nil)
+	entry := Encode(tabulated(g.s, e), nil)
 	g.time(step, func() { g.apply(entry) })
 }
 
@@ -72,7 +74,28 @@ func (g *largeGroup) round() {
 	merged := sealed
 	merged.Ref.ID.Job = g.s.Applied
 	g.timeEntry("compact", &Compact{Job: g.s.Applied, Inputs: []cluster.FileID{sealed.Ref.ID}, Files: []manifest.Built{merged}})
+	g.timeEntry("retain", g.retain())
 	g.timeEntry("tidy", &Tidy{Floor: g.s.Applied})
+}
+
+func (g *largeGroup) retain() *Retain {
+	const kept = 40e9
+	return &Retain{Rules: []Rule{{KeepFrom: g.at - kept, KeepNanos: kept, Parsed: true}}, Spares: true, Checked: g.s.Applied}
+}
+
+// spare gives each series a spared value and a lost span, as it has once its first points have expired.
+func (g *largeGroup) spare() {
+	g.apply(Encode(&KeepLosses{}, nil))
+	g.apply(Encode(g.retain(), nil))
+	entry := &Spare{Checked: g.s.Applied, Spans: true}
+	for _, r := range g.s.index.series {
+		last := r.keepFrom - 1 - int64(r.id)
+		lost := retention.Lost{}.With(retention.Spans{{First: last - 1e9, Last: last}})
+		entry.Found = append(entry.Found, Found{r.id, r.keepFrom, retention.Value{Has: true, T: last, V: 1}, lost})
+	}
+	if g.apply(Encode(entry, nil)); g.s.sparings.values != len(entry.Found) {
+		panic("the values were not spared")
+	}
 }
 
 func (g *largeGroup) checkpoint(step string) {

@@ -44,7 +44,7 @@ func (l loss) bytes() int64 {
 }
 
 type losses struct {
-	byID      map[uint32][]loss // the present one of each series, after any earlier ones that a readable index needs
+	byID      histories[loss] // the present one of each series, after any earlier ones that a readable index needs
 	forgotten map[series.Series]forgottenLoss
 	unnamed   unnamedLoss
 	behind    map[uint32]retention.Value // see waitsBehind
@@ -54,7 +54,7 @@ type losses struct {
 }
 
 func (all *losses) at(id uint32, index uint64) loss {
-	for _, one := range slices.Backward(all.byID[id]) {
+	for _, one := range slices.Backward(all.byID.of(id)) {
 		if one.index <= index {
 			return one
 		}
@@ -63,21 +63,19 @@ func (all *losses) at(id uint32, index uint64) loss {
 }
 
 func (all *losses) add(id uint32, one loss) {
-	if all.byID == nil {
-		all.byID = map[uint32][]loss{}
-	}
-	history := all.byID[id]
+	history := all.byID.of(id)
 	if n := len(history); n > 0 && history[n-1].index == one.index {
-		history, all.bytes = history[:n-1], all.bytes-history[n-1].bytes()
+		history, all.bytes = history[:n-1:n-1], all.bytes-history[n-1].bytes()
 	}
-	all.byID[id], all.bytes = append(history, one), all.bytes+one.bytes()
+	all.byID.set(id, append(history, one))
+	all.bytes += one.bytes()
 }
 
 func (all *losses) remove(id uint32) {
-	for _, one := range all.byID[id] {
+	for _, one := range all.byID.of(id) {
 		all.bytes -= one.bytes()
 	}
-	delete(all.byID, id)
+	all.byID.set(id, nil)
 }
 
 func (s *State) keepsLosses() bool { return s.LossesSince != 0 }
@@ -269,7 +267,7 @@ func (s *State) bestowLosses(e *Bestow) {
 
 // disownLosses drops the records of the devices that are at home elsewhere.
 func (s *State) disownLosses(isOwn func(series.Device) bool) {
-	for id := range s.losses.byID {
+	for id := range s.losses.byID.all {
 		if r := s.index.byID(id); !isOwn(r.device.key) && !s.lostNow(r).Empty() {
 			s.losses.add(id, loss{index: s.Applied})
 		}
@@ -284,17 +282,16 @@ func (s *State) disownLosses(isOwn func(series.Device) bool) {
 
 // forgetLosses drops the records that no readable index needs.
 func (s *State) forgetLosses() {
-	for id, history := range s.losses.byID {
-		if len(history) == 1 {
-			continue
-		}
-		s.losses.remove(id)
+	s.losses.byID.thin(func(_ uint32, history []loss) (kept []loss) {
 		for i, one := range history {
 			if i == len(history)-1 || s.readable(one.index, history[i+1].index) {
-				s.losses.add(id, one)
+				kept = append(kept, one)
+			} else {
+				s.losses.bytes -= one.bytes()
 			}
 		}
-	}
+		return kept
+	})
 	for name, known := range s.losses.forgotten {
 		if known.Until != 0 && !s.readable(0, known.Until) {
 			s.losses.dropByName(name)

@@ -96,7 +96,7 @@ func (s *State) recallLoss(r *record) {
 }
 
 // lossIsSettled reports whether all readable indexes have one record of a series, so that it can be kept by name.
-func (s *State) lossIsSettled(r *record) bool { return len(s.losses.byID[r.id]) <= 1 }
+func (s *State) lossIsSettled(r *record) bool { return len(s.losses.byID.of(r.id)) <= 1 }
 
 // outlive is for a series that leaves the index.
 func (s *State) outlive(r *record) {

@@ -8,14 +8,21 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
+// freeze returns a copy whose stored needs no lock.
+func (all *losses) freeze() losses {
+	frozen := losses{byID: all.byID.freeze(), forgotten: maps.Clone(all.forgotten), behind: maps.Clone(all.behind)}
+	frozen.unnamed.spans, frozen.unnamed.policies = slices.Clone(all.unnamed.spans), slices.Clone(all.unnamed.policies)
+	return frozen
+}
+
 func (all *losses) stored() *storedLosses {
-	if len(all.byID)+len(all.forgotten)+len(all.behind)+len(all.unnamed.spans)+len(all.unnamed.policies) == 0 {
+	if all.byID.empty() && len(all.forgotten)+len(all.behind)+len(all.unnamed.spans)+len(all.unnamed.policies) == 0 {
 		return nil
 	}
 	stored := &storedLosses{Unnamed: all.unnamed.spans}
 	var previous loss
-	for _, id := range slices.Sorted(maps.Keys(all.byID)) {
-		for _, one := range all.byID[id] {
+	for id, history := range all.byID.all {
+		for _, one := range history {
 			next := storedLoss{Series: id, Index: one.index, Sent: one.sent}
 			switch {
 			case slices.Equal(one.spans, previous.spans) && slices.Equal(one.undeleted, previous.undeleted):
@@ -25,7 +32,7 @@ func (all *losses) stored() *storedLosses {
 			default:
 				next.Form, next.Spans, next.Undeleted = lossInFull, one.spans, one.undeleted
 			}
-			stored.Indexed, previous = append(stored.Indexed, next), one
+			stored.Indexed, previous = append(doubled(stored.Indexed), next), one
 		}
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(all.forgotten), series.Compare) {

@@ -99,8 +99,7 @@ func (w *world) apply(e Entry, rest []byte) *Result {
 		w.twin.Apply(w.index, w.term, Encode(e, rest))
 	}
 	if w.index%2 == 0 && !w.oldRelease { // the twin makes its own tables
-		e, _, _ = decodeEntry(Encode(e, nil))
-		w.s.Tabulate(e)
+		e = tabulated(w.s, e)
 	}
 	return w.s.Apply(w.index, w.term, Encode(e, rest)).(*Result)
 }

@@ -122,12 +122,8 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 	} else {
 		s.uncount(e.Only)
 	}
-	previous, records := new(head.Head), s.index.on(e.Only)
-	for i, r := range records {
-		if i%stride == 0 {
-			s.progress.Add(1)
-			warmWhole(records[min(i+2*stride, len(records)):])
-		}
+	previous := new(head.Head)
+	for r := range s.eachOf(s.index.on(e.Only)) {
 		h := &r.head
 		if h.LeadsRows() {
 			s.dropRows(r.device, e.Job)

@@ -37,14 +37,14 @@ func (s *State) encode(f *frozen) []byte {
 	return data
 }
 
-// header leaves out the Gaps.
+// header leaves out the Gaps, the Sparings and the Losses.
 func (s *State) header() *storedState {
 	header := storedState{
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
 		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(),
 		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
 		DeleteIDs: s.deleteIDs.stored(), Restoring: s.restoring, Splits: s.splits, Origin: s.origin,
-		SpentIDs: s.deleteIDs.spent, Retypings: s.retypings.stored(), Sparings: s.sparings.stored(),
+		SpentIDs: s.deleteIDs.spent, Retypings: s.retypings.stored(),
 	}
 	for _, f := range s.manifest.files {
 		switch {
@@ -60,7 +60,6 @@ func (s *State) header() *storedState {
 	header.Registry, header.Bars = s.registry.stored(), s.storedBars()
 	header.Watches = s.watches.stored()
 	s.strings.storeIn(&header)
-	header.Losses = s.losses.stored()
 	return &header
 }
 

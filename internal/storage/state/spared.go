@@ -1,7 +1,6 @@
 package state
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -22,13 +21,13 @@ const sparingBytes = 96 // of a Sparing, with its share of the map
 
 // sparings has the Sparing of each series that has had one, after any earlier ones that a readable index needs.
 type sparings struct {
-	byID   map[uint32][]Sparing
+	byID   histories[Sparing]
 	bytes  int64
 	values int // series that have a logged value now
 }
 
 func (all *sparings) at(id uint32, index uint64) Sparing {
-	for _, one := range slices.Backward(all.byID[id]) {
+	for _, one := range slices.Backward(all.byID.of(id)) {
 		if one.Index <= index {
 			return one
 		}
@@ -39,16 +38,13 @@ func (all *sparings) at(id uint32, index uint64) Sparing {
 func (all *sparings) now(id uint32) Sparing { return all.at(id, math.MaxUint64) }
 
 func (all *sparings) add(one Sparing) {
-	if all.byID == nil {
-		all.byID = map[uint32][]Sparing{}
-	}
 	if all.now(one.Series).Value.Has {
 		all.values--
 	}
 	if one.Value.Has {
 		all.values++
 	}
-	all.byID[one.Series] = append(all.byID[one.Series], one)
+	all.byID.set(one.Series, append(all.byID.of(one.Series), one))
 	all.bytes += one.bytes()
 }
 
@@ -56,31 +52,27 @@ func (one Sparing) bytes() int64 { return int64(sparingBytes + len(one.Value.Tex
 
 // everHas reports whether any readable index has a logged value of a series.
 func (all *sparings) everHas(id uint32) bool {
-	return slices.ContainsFunc(all.byID[id], func(one Sparing) bool { return one.Value.Has })
+	return slices.ContainsFunc(all.byID.of(id), func(one Sparing) bool { return one.Value.Has })
 }
 
 // remove is for a series that leaves the index, and so has no value.
 func (all *sparings) remove(id uint32) {
-	for _, one := range all.byID[id] {
+	for _, one := range all.byID.of(id) {
 		all.bytes -= one.bytes()
 	}
-	delete(all.byID, id)
+	all.byID.set(id, nil)
 }
 
 func (all *sparings) stored() (stored []Sparing) {
-	for _, id := range slices.Sorted(maps.Keys(all.byID)) {
-		stored = append(stored, all.byID[id]...)
+	for _, history := range all.byID.all {
+		stored = append(doubled(stored), history...)
 	}
 	return stored
 }
 
 // forgetSparings drops those that no readable index needs.
 func (s *State) forgetSparings() {
-	for id, history := range s.sparings.byID {
-		if len(history) == 1 {
-			continue
-		}
-		var kept []Sparing
+	s.sparings.byID.thin(func(_ uint32, history []Sparing) (kept []Sparing) {
 		for i, one := range history {
 			if i == len(history)-1 || s.readable(one.Index, history[i+1].Index) {
 				kept = append(kept, one)
@@ -88,8 +80,8 @@ func (s *State) forgetSparings() {
 				s.sparings.bytes -= one.bytes()
 			}
 		}
-		s.sparings.byID[id] = kept
-	}
+		return kept
+	})
 }
 
 // restoreSparings reports whether the stored ones are sound.

@@ -24,8 +24,15 @@ func (s *State) dropOrphans(e *Retain, freed *freeing) {
 			dead[d], named[d] = !s.mayLive(d, unchecked), true
 		}
 	}
+	var (
+		last  *device
+		lives bool
+	)
 	for r := range s.eachSeries {
-		if !dead[r.device] && !r.leaving() || !s.maySpare(r) {
+		if r.device != last {
+			last, lives = r.device, !named[r.device] && s.mayLive(r.device, everyFile)
+		}
+		if lives || !dead[r.device] && !r.leaving() || !s.maySpare(r) {
 			continue
 		}
 		if _, known := dead[r.device]; !known {

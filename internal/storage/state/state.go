@@ -10,6 +10,7 @@ package state
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -131,10 +132,19 @@ func (s *State) Progress() uint64 { return s.progress.Load() }
 
 // eachSeries is for an entry or a snapshot that visits all series. However many there are, it does not look stuck.
 func (s *State) eachSeries(yield func(*record) bool) {
-	for _, r := range s.index.series {
-		s.progress.Add(1)
-		if !yield(r) {
-			return
+	s.eachOf(s.index.series)(yield)
+}
+
+func (s *State) eachOf(records []*record) iter.Seq[*record] {
+	return func(yield func(*record) bool) {
+		for i, r := range records {
+			if i%stride == 0 {
+				s.progress.Add(1)
+				warmWhole(records[min(i+2*stride, len(records)):])
+			}
+			if !yield(r) {
+				return
+			}
 		}
 	}
 }

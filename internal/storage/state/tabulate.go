@@ -3,34 +3,25 @@ package state
 import "github.com/shardline/shardline/internal/format/manifest"
 
 //go:generate go tool msgp -file tabulate.go -o tabulate_gen.go -io=false -tests=false -unexported
-//msgp:vartuple loggedTable
+//msgp:vartuple LoggedTable
 
-// loggedTable is a file's runs as the replicas will keep them, with the part of its outline that takes a walk through those.
-type loggedTable struct {
+// LoggedTable is a file's runs as the replicas will keep them, with the part of its outline that takes a walk through those.
+type LoggedTable struct {
 	Runs            runTable
 	Last, Points    int64
 	Longest, Series uint32
 }
 
-// Tabulate gives a Seal or a Compact tables in place of its files' runs, which needs cluster.Version8. Each replica would
-// otherwise make them while it applies the entry. They also take under half the bytes.
-func (s *State) Tabulate(entry Entry) {
-	switch e := entry.(type) {
-	case *Seal:
-		e.Tables = s.tabulate(e.Files)
-	case *Compact:
-		e.Tables = s.tabulate(e.Files)
-	}
-}
-
-func (s *State) tabulate(files []manifest.Built) (tables []loggedTable) {
+// Tabulate takes the runs out of the files of a Seal or a Compact, and returns its Tables, which need cluster.Version8. Each
+// replica would otherwise make them while it applies the entry. They also take fewer bytes.
+func (s *State) Tabulate(files []manifest.Built) (tables []LoggedTable) {
 	s.mu.RLock()
 	table := s.tableMaker()
 	s.mu.RUnlock()
 	for i := range files {
 		runs := table(files[i].Runs)
 		o := runs.outline()
-		tables, files[i].Runs = append(tables, loggedTable{runs, o.last, o.points, o.longest, o.series}), nil
+		tables, files[i].Runs = append(tables, LoggedTable{runs, o.last, o.points, o.longest, o.series}), nil
 	}
 	return tables
 }
@@ -44,7 +35,7 @@ func (s *State) tableMaker() func([]manifest.RunInfo) runTable {
 }
 
 // addTabulated is addFiles for an entry that may have been tabulated.
-func (s *State) addTabulated(files []manifest.Built, tables []loggedTable, life Lifetime) {
+func (s *State) addTabulated(files []manifest.Built, tables []LoggedTable, life Lifetime) {
 	if len(tables) == 0 {
 		s.addFiles(files, life)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z *loggedTable) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *LoggedTable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
@@ -24,7 +24,7 @@ func (z *loggedTable) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *loggedTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *LoggedTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -85,7 +85,7 @@ func (z *loggedTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *loggedTable) Msgsize() (s int) {
+func (z *LoggedTable) Msgsize() (s int) {
 	s = 1 + z.Runs.Msgsize() + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }

@@ -114,7 +114,11 @@ func warmAhead(records []*record, u use) {
 // warmWhole loads both lines of a stride of records.
 func warmWhole(records []*record) {
 	var buffer [2 * stride]uintptr
-	warmRecords(buffer[:], records[:min(stride, len(records))], true)
+	records = records[:min(stride, len(records))]
+	for i, r := range records {
+		buffer[2*i], buffer[2*i+1] = addressOf(r), addressOf(r)+unsafe.Offsetof(r.head)
+	}
+	vector.Touch(buffer[:2*len(records)])
 }
 
 // warmDevices loads the devices of the far records, and the keys and lists of those of the near ones.
