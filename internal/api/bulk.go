@@ -27,6 +27,8 @@ const (
 	bulkAtomicPoints = 100_000
 	// bulkStint is how long a stream is read before it lets those go first that wait for the cores.
 	bulkStint = 10 * time.Millisecond
+	// attendEvery is how many rows and points are read between looks at the clock.
+	attendEvery = 64
 	// sealLook is how long a part waits before it asks a full head again.
 	sealLook = 500 * time.Millisecond
 )
@@ -55,11 +57,21 @@ type loader struct {
 
 	readerBytes, waitingBytes, flyingBytes int64
 
-	turnAt   time.Time
-	points   int // read so far; a point's line is its number
-	report   batch.Report
-	err      error        // of the first part that failed
-	unstored []batch.Part // those that failed
+	last lastDevice
+
+	turnAt     time.Time
+	unattended int // rows and points since it last looked at the clock
+	points     int // read so far; a point's line is its number
+	report     batch.Report
+	err        error        // of the first part that failed
+	unstored   []batch.Part // those that failed
+}
+
+// lastDevice is what the last row's labels stood for.
+type lastDevice struct {
+	known          bool
+	given, labeled series.Device
+	group          cluster.GroupID
 }
 
 // load is points for one group.
@@ -162,8 +174,11 @@ func (l *loader) read() error {
 		case errors.Is(err, arrowio.ErrInexact):
 			err = l.addRow(row, rows.Type, batch.InexactInteger)
 		}
-		if err == nil {
-			err = l.attend()
+		if err != nil {
+			break
+		}
+		if l.unattended += 1 + len(row.T); l.unattended >= attendEvery {
+			l.unattended, err = 0, l.attend()
 		}
 	}
 	return err
@@ -187,19 +202,23 @@ func (l *loader) refuseRow(row *chart.Line, why error) error {
 }
 
 // addRow refuses the values that are not finite, with the given reason.
-func (l *loader) addRow(row *chart.Line, as series.Type, reason batch.Reason) (err error) {
+func (l *loader) addRow(row *chart.Line, as series.Type, reason batch.Reason) error {
 	s := row.Series
-	s.Device, err = l.database.Label(s.Device)
-	if err != nil {
-		return l.refuseRow(row, err)
+	if !l.last.known || l.last.given != s.Device {
+		labeled, err := l.database.Label(s.Device)
+		if err != nil {
+			return l.refuseRow(row, err)
+		}
+		l.last = lastDevice{true, s.Device, labeled, l.homes.Of(labeled)}
 	}
+	s.Device = l.last.labeled
 	if l.scope != nil && !l.scope([]byte(s.Device)).Allows([]byte(s.Name)) {
 		l.refuse(len(row.T), func() batch.Refusal {
 			return batch.Refusal{Line: l.points + 1, Reason: batch.Forbidden, Series: s.String()}
 		})
 		return nil
 	}
-	group := l.homes.Of(s.Device)
+	group := l.last.group
 	if row.Text != nil {
 		return l.addText(group, s, row.T, row.Text)
 	}

@@ -1,6 +1,7 @@
 package arrowio
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -242,9 +243,10 @@ func (r *Reader) readSeries() (err error) {
 	for _, label := range r.labels {
 		r.spelt += int64(len(label.Value))
 	}
-	r.device, err = series.AppendDevice(r.device[:0], r.labels)
-	if err != nil {
-		return err
+	if !areOf(r.labels, r.device) { // as a rule they are the last row's
+		if r.device, err = series.AppendDevice(r.device[:0], r.labels); err != nil {
+			return err
+		}
 	}
 	if r.TakesMarkers && r.index[colType] >= 0 && textAt(r.column(colType), r.row) == staleType {
 		name += series.StaleMark
@@ -257,6 +259,20 @@ func (r *Reader) readSeries() (err error) {
 		s.Device = string(r.device)
 	}
 	return nil
+}
+
+// areOf reports whether some labels are those of a sound device, in its order.
+func areOf(labels []series.RawLabel, device []byte) bool {
+	const separator = 0xff // which no sound label has
+	for _, label := range labels {
+		for _, text := range [...][]byte{label.Name, label.Value} {
+			if bytes.IndexByte(device, separator) != len(text) || string(device[:len(text)]) != string(text) {
+				return false
+			}
+			device = device[len(text)+1:]
+		}
+	}
+	return len(device) == 0
 }
 
 // textAt returns a string in the batch's own memory. A null is empty.

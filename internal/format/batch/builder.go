@@ -2,6 +2,7 @@ package batch
 
 import (
 	"sort"
+	"unsafe"
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/series"
@@ -185,9 +186,20 @@ func (b *Builder) AddColumn(device, name string, t []int64, v []float64, line in
 
 // AddTyped adds points of one series, in any order. The first is on the given line, and the others follow.
 func (b *Builder) AddTyped(s series.Series, as series.Type, t []int64, v []float64, line int) {
-	b.BeginLine(b.Device([]byte(s.Device)), line)
-	b.AddPoints(b.Name([]byte(s.Name)).As(as), t, v)
+	b.BeginLine(b.deviceOf(s.Device), line)
+	b.AddPoints(b.Name(bytesOf(s.Name)).As(as), t, v)
 }
+
+// deviceOf is Device for one that is probably the last line's.
+func (b *Builder) deviceOf(device series.Device) DeviceID {
+	if n := len(b.visits); n > 0 && string(b.devices.at(uint32(b.visits[n-1].device))) == device {
+		return b.visits[n-1].device
+	}
+	return b.Device(bytesOf(device))
+}
+
+// bytesOf lends text to a dictionary, which copies what it keeps.
+func bytesOf(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
 // Origin says where a point was in its request.
 type Origin struct {
