@@ -27,6 +27,15 @@ func regrow[T any](s []T, more int) []T {
 	return Append(grown, s[:cap(s)])[:len(s)]
 }
 
+// Doubled gives a list that is nearly full as much room again. Growing by quarters, as append does, leaves four times the
+// list as garbage.
+func Doubled[T any](list []T) []T {
+	if cap(list)-len(list) > len(list)/16 {
+		return list
+	}
+	return Grow(list, len(list))
+}
+
 // Append is append for slices that may reach megabytes: see Grow. They must not overlap.
 func Append[T any](s, more []T) []T {
 	s = Grow(s, len(more))

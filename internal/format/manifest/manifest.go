@@ -1,7 +1,10 @@
 // Package manifest has the types with which home groups and holders describe slice files to each other.
 package manifest
 
-import "github.com/shardline/shardline/internal/model/cluster"
+import (
+	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
 
 //go:generate go tool msgp -file manifest.go -o manifest_gen.go -io=false -tests=false
 //msgp:vartuple RunInfo
@@ -27,17 +30,25 @@ func (r *RunInfo) EachSeries(yield func(uint32) bool) {
 
 // JoinRuns turns the runs of single series into as few as describe them all.
 func JoinRuns(runs []RunInfo) (joined []RunInfo) {
-	for _, run := range runs {
-		if n := len(joined); n > 0 {
-			last := &joined[n-1]
-			if last.Series+last.More+1 == run.Series && last.Count == run.Count && last.First == run.First && last.Last == run.Last {
-				last.More++
-				continue
-			}
+	count := min(1, len(runs))
+	for i := 1; i < len(runs); i++ {
+		if !runs[i].follows(&runs[i-1]) {
+			count++
 		}
-		joined = append(joined, run)
+	}
+	joined = buffers.Grow(joined, count)
+	for _, run := range runs {
+		if n := len(joined); n > 0 && run.follows(&joined[n-1]) {
+			joined[n-1].More++
+		} else {
+			joined = append(joined, run)
+		}
 	}
 	return joined
+}
+
+func (r *RunInfo) follows(last *RunInfo) bool {
+	return last.Series+last.More+1 == r.Series && last.Count == r.Count && last.First == r.First && last.Last == r.Last
 }
 
 // Built is a file that is durable on enough of its holders. It is stored in the home groups' logs.

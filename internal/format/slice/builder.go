@@ -91,7 +91,7 @@ func (b *Builder) endFile(clockParts []byte) []byte {
 	label = appendUint40(appendUint40(label, len(b.ids)/idSize), len(b.data))
 	data := buffers.Grow(b.data, len(b.ids)+len(b.entries)+len(b.tiers)+len(clockParts)+vector.Overread)
 	for _, part := range [...][]byte{b.ids, b.entries, b.tiers, clockParts, noUnit[:vector.Overread]} {
-		data = append(data, part...)
+		data = buffers.Append(data, part)
 	}
 	le.PutUint16(data[len(data)-footerSize-saltSize:], b.Salt)
 	copy(data[len(data)-footerSize:], appendChecksum(le.AppendUint32(label, uint32(len(b.tiers)/tierSize)), 0, 0))
@@ -266,6 +266,7 @@ func (b *Builder) addEntry(table int) {
 	if b.run.HasTier() {
 		flags, b.tiers = flags|flagTier, b.run.tier.append(b.tiers, b.run.id, b.run.key)
 	}
+	b.ids, b.entries = buffers.Doubled(b.ids), buffers.Doubled(b.entries)
 	entry := appendUint40(appendUint40(b.entries, table), b.run.n)
 	entry = append(le.AppendUint64(le.AppendUint64(entry, uint64(b.run.first)), uint64(b.run.last)), flags)
 	if b.Salt != 0 {

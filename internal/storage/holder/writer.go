@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -86,7 +87,7 @@ func (d *draft) add(series uint32, t []int64, v []float64) {
 
 func (d *draft) count(series uint32, t []int64) {
 	if n := len(d.Runs); n == 0 || d.Runs[n-1].Series != series {
-		d.Runs = append(d.Runs, manifest.RunInfo{Series: series, First: t[0]})
+		d.Runs = append(buffers.Doubled(d.Runs), manifest.RunInfo{Series: series, First: t[0]})
 	}
 	run := &d.Runs[len(d.Runs)-1]
 	run.Count += uint32(len(t))
@@ -181,7 +182,7 @@ func (w *Writer) Copy(ctx context.Context, span cluster.Span, series uint32, run
 		return err
 	}
 	first, last := run.Span()
-	d.Runs, d.points = append(d.Runs, manifest.RunInfo{Series: series, Count: uint32(run.Len()), First: first, Last: last}), d.points+run.Len()
+	d.Runs, d.points = append(buffers.Doubled(d.Runs), manifest.RunInfo{Series: series, Count: uint32(run.Len()), First: first, Last: last}), d.points+run.Len()
 	if run.IsText() {
 		d.texts = append(d.texts, series)
 	}

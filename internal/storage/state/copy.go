@@ -47,7 +47,7 @@ func appendCompressed(dst, data []byte) []byte {
 	for step := range slices.Chunk(data, stepBytes) {
 		block := s2.Encode(room, step)
 		_, lengthSize := binary.Uvarint(block)
-		dst = buffers.Append(doubled(dst), block[lengthSize:])
+		dst = buffers.Append(buffers.Doubled(dst), block[lengthSize:])
 	}
 	return dst
 }

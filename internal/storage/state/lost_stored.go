@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -32,7 +33,7 @@ func (all *losses) stored() *storedLosses {
 			default:
 				next.Form, next.Spans, next.Undeleted = lossInFull, one.spans, one.undeleted
 			}
-			stored.Indexed, previous = append(doubled(stored.Indexed), next), one
+			stored.Indexed, previous = append(buffers.Doubled(stored.Indexed), next), one
 		}
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(all.forgotten), series.Compare) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -15,7 +16,11 @@ func (s *State) MergeOf(files []*LiveFile) (*manifest.Merge, error) {
 	if err != nil {
 		return nil, err
 	}
-	var runs []uint64 // a series, and below it a place in files
+	count, most := 0, 0
+	for _, t := range tables {
+		count, most = count+int(t.file.series), max(most, int(t.file.series))
+	}
+	runs := make([]uint64, 0, count) // a series, and below it a place in files
 	for place, t := range tables {
 		for id := range t.eachRun {
 			runs = append(runs, uint64(id)<<32|uint64(place))
@@ -23,11 +28,12 @@ func (s *State) MergeOf(files []*LiveFile) (*manifest.Merge, error) {
 	}
 	slices.Sort(runs)
 	merge, places := &manifest.Merge{Group: s.group, Window: files[0].Window, Span: files[0].Ref.Span}, make([]int, len(runs))
+	merge.Series = make([]manifest.MergeSeries, 0, most)
 	for from, to := 0, 0; from < len(runs); from = to {
 		for ; to < len(runs) && runs[to]>>32 == runs[from]>>32; to++ {
 			places[to] = int(uint32(runs[to]))
 		}
-		merge.Series = append(merge.Series, manifest.MergeSeries{Series: uint32(runs[from] >> 32), Files: places[from:to:to]})
+		merge.Series = append(buffers.Grow(merge.Series, 1), manifest.MergeSeries{Series: uint32(runs[from] >> 32), Files: places[from:to:to]})
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()

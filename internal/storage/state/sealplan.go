@@ -97,23 +97,14 @@ func (p *sealPlan) add(r *record) {
 		return
 	}
 	at, novel := p.cutter.Cut(&r.head)
-	p.cuts = append(doubled(p.cuts), headCut{r.id, at})
+	p.cuts = append(buffers.Doubled(p.cuts), headCut{r.id, at})
 	if novel {
-		p.arrivals.Data = doubled(p.arrivals.Data)
+		p.arrivals.Data = buffers.Doubled(p.arrivals.Data)
 		list := arrivalList{Arrivals: p.arrivals, from: len(p.arrivals.Data), previous: p.job}
 		if same := p.cutter.EachIndex(&r.head, list.add); !same {
 			list.end(r.id)
 		}
 	}
-}
-
-// doubled gives a list that is nearly full as much room again. Growing by quarters, as append does, leaves four times the
-// list as garbage, and heads are sealed when memory is shortest.
-func doubled[T any](list []T) []T {
-	if cap(list)-len(list) > len(list)/16 {
-		return list
-	}
-	return buffers.Grow(list, len(list))
 }
 
 // takeCut is called with rising series. One that had no points when it was walked has only later ones.

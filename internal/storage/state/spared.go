@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -65,7 +66,7 @@ func (all *sparings) remove(id uint32) {
 
 func (all *sparings) stored() (stored []Sparing) {
 	for _, history := range all.byID.all {
-		stored = append(doubled(stored), history...)
+		stored = append(buffers.Doubled(stored), history...)
 	}
 	return stored
 }
