@@ -107,10 +107,12 @@ func (e *evaluator) silences(ctx context.Context, batch []job, within rule.Span)
 }
 
 // isEpisode reports whether the condition has held for long enough. A silence does not count while the cluster refused writes.
-func (e *evaluator) isEpisode(s rule.Span) bool {
+func (e *evaluator) isEpisode(s rule.Span) bool { return e.lasts(s, e.outages) }
+
+func (e *evaluator) lasts(s rule.Span, outages []rule.Span) bool {
 	length := s.Length()
-	for i := 0; i < len(e.outages) && e.Alert.IsSilence() && length >= uint64(e.Alert.For); i++ {
-		if both := s.Meet(e.outages[i]); !both.Empty() {
+	for i := 0; i < len(outages) && e.Alert.IsSilence() && length >= uint64(e.Alert.For); i++ {
+		if both := s.Meet(outages[i]); !both.Empty() {
 			length -= both.Length()
 		}
 	}
@@ -118,11 +120,12 @@ func (e *evaluator) isEpisode(s rule.Span) bool {
 }
 
 // transitions returns the stored form of the episodes among some spans, within another: a 1 at each start, and a 0 at each end.
-func (e *evaluator) transitions(all []rule.Span, within rule.Span) (points []chart.Point) {
-	for _, s := range all {
-		if !e.isEpisode(s) {
-			continue
-		}
+func (e *evaluator) transitions(all []rule.Span, within rule.Span) []chart.Point {
+	return e.boundsOf(slices.DeleteFunc(slices.Clone(all), func(s rule.Span) bool { return !e.isEpisode(s) }), within)
+}
+
+func (e *evaluator) boundsOf(episodes []rule.Span, within rule.Span) (points []chart.Point) {
+	for _, s := range episodes {
 		for _, p := range [...]chart.Point{{T: s.From, V: 1}, {T: s.To}} {
 			if within.From <= p.T && p.T < min(within.To, e.horizon) {
 				points = append(points, p)

@@ -134,11 +134,12 @@ func withFalseSilences(final times, points []chart.Point) times {
 	return timesOf(all)
 }
 
-// episodesBefore returns the last stored point before some time, for the results that would add one in doubt, or a closing.
+// episodesBefore returns the last stored point before some time, for the results that would add one in doubt, a closing or an unwatched silence.
 func (r *round) episodesBefore(ctx context.Context, results []result, t int64) (map[series.Series]*chart.Point, error) {
 	var probes []probe
 	for _, res := range results {
-		if len(res.closings)+len(res.afterAll) > 0 || len(res.doubt) > 0 && slices.ContainsFunc(res.points, func(p chart.Point) bool { return res.doubt.has(p.T) }) {
+		if len(res.closings)+len(res.afterAll)+len(r.unwatchedSilences(&res)) > 0 ||
+			len(res.doubt) > 0 && slices.ContainsFunc(res.points, func(p chart.Point) bool { return res.doubt.has(p.T) }) {
 			probes = append(probes, probe{res.series, t})
 		}
 	}

@@ -111,6 +111,7 @@ func (r *round) recordSome(ctx context.Context, results []result) error {
 	var changes rule.Span
 	for _, res := range results {
 		old := stored[res.series]
+		res.points = r.withStoredSilences(&res, old, before[res.series])
 		res.points = res.merged(old, before[res.series])
 		missing, wrong := compare(old, res.points)
 		if !wrong.Empty() && r.Alert != nil && len(missing) > 0 { // a start that moves does so at once
