@@ -78,12 +78,13 @@ func waitOf(p *program, c *catalog, unstored []rule.Wait) rule.Wait {
 		if !feeder.feeds(p) {
 			continue
 		}
+		var further []rule.Wait
 		from, devices := int64(math.MaxInt64), map[series.Device]int64{}
 		for _, w := range unstored {
 			if w.Name != feeder.Name {
 				continue
 			}
-			from = min(from, w.From)
+			from, further = min(from, w.From), rule.JoinFeeders(further, w.Feeders)
 			for _, m := range w.Devices {
 				device := movedTo(p.Store.Measurement, m.Device)
 				if earliest, has := devices[device]; !has || m.Span.From < earliest {
@@ -92,7 +93,8 @@ func waitOf(p *program, c *catalog, unstored []rule.Wait) rule.Wait {
 			}
 		}
 		own := newWait(feeder.Name, from, devices)
-		wait.Feeders, wait.Devices = append(wait.Feeders, rule.Wait{Name: own.Name, From: own.From}), append(wait.Devices, own.Devices...)
+		wait.Feeders = append(wait.Feeders, rule.Feeder(own.Name, own.From, feeder.Store.Every, further))
+		wait.Devices = append(wait.Devices, own.Devices...)
 	}
 	return wait
 }
@@ -164,8 +166,10 @@ func (s *Service) serveUnstored(_ context.Context, req *unstoredRequest) (*unsto
 		if f.IsFed {
 			fedAt = req.Version
 		}
-		from, devices := w.State.Unstored(f.Name, f.ID, fedAt)
-		reply.Waits = append(reply.Waits, newWait(f.Name, from, devices))
+		from, devices, feeders := w.State.Unstored(f.Name, f.ID, fedAt)
+		wait := newWait(f.Name, from, devices)
+		wait.Feeders = feeders
+		reply.Waits = append(reply.Waits, wait)
 	}
 	return reply, nil
 }

@@ -42,7 +42,7 @@ type Wait struct {
 	Devices []Mark // that wait from an earlier time
 	// Fed says that another rule writes those points. A new series then takes them however old they are.
 	Fed bool
-	// Feeders are the rules that do. What each may write waits from its From.
+	// Feeders are the rules that do. What each may write waits from its From, and for its own Feeders.
 	Feeders []Wait
 }
 

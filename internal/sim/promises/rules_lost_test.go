@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -308,6 +309,51 @@ func TestAChainWaitsOnlyWhereAStoppedRuleWouldWrite(t *testing.T) {
 		r.keepChainFromHour(30)
 		r.Await(3*time.Minute, r.hasPoints("a_sum", sumsAt(shortWindow, 30, 36)))
 	})
+}
+
+// The stopped rule would feed only P1.
+func TestAChainOfThreeWaitsOnlyWhereAStoppedRuleWouldWrite(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		const rest = `rules:
+  - {name: long, store: {series: '{_measurement="short"}', every: 12h, functions: [sum], into: long}}
+  - {name: days, store: {series: '{_measurement="long"}', every: 24h, functions: [sum], into: days}}`
+		r.putHours(0, 36)
+		r.put("a", 1, modelHour(0), time.Hour, slices.Repeat([]float64{1}, 36)...)
+		r.applyRules(rest)
+		for _, turbine := range []string{"P0", "P1"} {
+			r.applyRules(fmt.Sprintf(`rules: [{name: %s, store: {series: '{_measurement="plant",turbine="%[1]s"}', every: 3h, functions: [sum], into: short}}]`, turbine))
+		}
+		r.settlesAt(`a_sum_sum{turbine="P1"}`, sumsAt(longWindow, 0, 36))
+		r.applyRulesAs(access.Grant{Name: "gone", Admin: true, Expires: sim.Epoch},
+			`rules: [{name: P1, store: {series: '{_measurement="plant",turbine="P1"}', every: 3h, functions: [sum, max], into: short}}]`)
+		r.enforce([]cluster.RetentionRule{{Selector: `{_measurement="long"}`, KeepNanos: r.wall() - modelHour(24) + anHour}})
+		r.Await(4*time.Minute, r.hasPoints(`a_sum_sum{turbine="P0"}`, sumsAt(longWindow, 24, 36)))
+		r.Must(r.hasPoints(`a_sum_sum{turbine="P1"}`, sumsAt(longWindow, 0, 36))())
+	})
+}
+
+// The raw points of that window are all there, but a rule reads only the statistics before it in the chain.
+func TestALatePointReachesTheEndOfAChainWhoseMiddleHasExpired(t *testing.T) {
+	t.Parallel()
+	var broken error
+	result := simulate(1, []int{3}, func(r *rig) {
+		r.putHours(0, 36)
+		r.applyRules(chainRules)
+		r.keepChainFromHour(30)
+		r.Await(3*time.Minute, r.hasPoints("a_sum", sumsAt(shortWindow, 30, 36)))
+		r.put("a", 0, modelHour(0)+1, 0, 1)
+		r.Sleep(2 * time.Minute)
+		sums := sumsAt(longWindow, 0, 36)
+		isUnchanged := r.hasPoints("a_sum_sum", sums)() == nil
+		sums[modelHour(0)]++
+		if broken = r.hasPoints("a_sum_sum", sums)(); isUnchanged {
+			broken = errors.New("the sum is as it was")
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "late_point_misses_end_of_chain", broken, "the sum is as it was")
 }
 
 func TestAChainFollowsAgainOnceItsLeftOutStatisticsAreRestored(t *testing.T) {

@@ -40,6 +40,13 @@ func (w wait) from(device string) int64 {
 
 func (w wait) isFed() bool { return w.Wait != nil && w.Fed }
 
+func (w wait) feeders() []rule.Wait {
+	if !w.isFed() {
+		return nil
+	}
+	return w.Feeders
+}
+
 func (e *Await) apply(s *State, _ []byte) *Result {
 	if e.Version < s.watches.version {
 		return &Result{Stale: true}
@@ -91,22 +98,32 @@ func (s *State) heldBack(r *record, cutoff int64) int64 {
 
 // awaitFeeders lowers a cut-off for the rules that are still to write a series which another reads.
 func (s *State) awaitFeeders(w *watch, r *record, cutoff int64) int64 {
-	for i := 0; w.wait.isFed() && i < len(w.wait.Feeders); i++ {
-		fed := &w.wait.Feeders[i]
-		if lower := w.keeps(r, fed.From, cutoff); lower < cutoff && s.watches.named(fed.Name).mayWrite(r) {
-			cutoff = lower
-		}
+	if w.wait.isFed() && w.keeps(r, rule.Earliest(w.wait.Feeders), cutoff) < cutoff {
+		return w.keeps(r, s.watches.awaited(w.wait.Feeders, r.series()), cutoff)
 	}
 	return cutoff
 }
 
-// mayWrite reports whether a series may be a statistic of the rule, which is nil if it is unknown.
-func (w *watch) mayWrite(r *record) bool {
-	if w == nil || !w.spec.IsCurrent() {
-		return true
+// awaited returns from when some rules are still to write a series, for lack of time or of what others are to feed them.
+func (ws *watches) awaited(feeders []rule.Wait, name series.Series) int64 {
+	from := int64(math.MaxInt64)
+	for i, fed := range feeders {
+		w := ws.named(fed.Name)
+		if w == nil || !w.spec.IsCurrent() {
+			from = min(from, rule.Earliest(feeders[i:i+1]))
+			continue
+		}
+		device, isOf := w.spec.Writes.SourceOf(name.Device)
+		for _, field := range w.spec.Writes.FieldsOf(name.Name) {
+			if isOf && w.readsName(field, device) {
+				from = min(from, fed.From)
+				if earlier := ws.awaited(fed.Feeders, series.Series{Name: field, Device: device}); earlier < from {
+					from = w.startOf(earlier)
+				}
+			}
+		}
 	}
-	source, isOf := w.spec.Writes.SourceOf(r.device.key)
-	return isOf && slices.ContainsFunc(w.spec.Writes.FieldsOf(r.name), func(field string) bool { return w.readsName(field, source) })
+	return from
 }
 
 // keeps lowers a cut-off to the start of some time's window, if the rule reads the series.
@@ -138,7 +155,8 @@ func (s *State) WaitsForStatistics(name series.Series, before int64) bool {
 }
 
 // unstored returns from when a rule has yet to store statistics: on all devices, and on those that are further behind.
-// It leaves out the series that have failed, as the next rule of a chain would wait on all the others of their devices.
+// It leaves out the series that have failed, as the next rule of a chain would wait on all the others of their devices, and likewise
+// those that wait for its feeders.
 func (w *watch) unstored() (from int64, devices map[series.Device]int64) {
 	from, devices = w.due, map[series.Device]int64{}
 	note := func(device series.Device, spans []rule.Span) {
@@ -156,9 +174,6 @@ func (w *watch) unstored() (from int64, devices map[series.Device]int64) {
 	}
 	if w.wait.isFed() {
 		from = min(from, w.wait.From)
-		for _, fed := range w.wait.Feeders {
-			from = min(from, fed.From)
-		}
 		for device, spans := range w.wait.devices {
 			note(device, spans)
 		}
@@ -173,14 +188,15 @@ func (w *watch) unstored() (from int64, devices map[series.Device]int64) {
 
 // Unstored returns from when a rule has yet to store statistics: on all of the group's devices, and on those that are further behind.
 // A rule that another feeds waits for that one too, so it needs a wait that follows from some version of the rules.
-func (s *State) Unstored(name string, id, fedAt uint64) (from int64, devices map[series.Device]int64) {
+func (s *State) Unstored(name string, id, fedAt uint64) (from int64, devices map[series.Device]int64, feeders []rule.Wait) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	w := s.watches.named(name)
 	if w == nil || w.spec.ID != id || w.wait.version < fedAt || s.openTransit() != nil {
-		return math.MinInt64, nil
+		return math.MinInt64, nil, nil
 	}
-	return w.unstored()
+	from, devices = w.unstored()
+	return from, devices, w.wait.feeders()
 }
 
 // lag says that before an index, some statistics were still to be stored from a time on. Backups ask about earlier indexes.
@@ -197,6 +213,9 @@ func (ws *watches) unstoredFrom() int64 {
 		}
 		from, devices := w.unstored()
 		earliest = min(earliest, from)
+		if fed := rule.Earliest(w.wait.feeders()); fed < from {
+			earliest = min(earliest, w.startOf(fed))
+		}
 		for _, from := range devices {
 			earliest = min(earliest, from)
 		}
