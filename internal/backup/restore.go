@@ -56,7 +56,9 @@ func (a *action) restoreSome(ctx context.Context, c *archive.Backup, steps stepR
 	attempt := cmp.Or(a.req.Attempt, strconv.FormatUint(a.Runtime.Rand(), 10))
 	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = attempt })
 	key := keyOf(c.ID, append([]string{a.req.Start.Text, a.req.End.Text}, steps.Selectors...)...)
-	return a.inEpoch(ctx, state.Fence{Key: key, Attempt: xxhash.Sum64String(attempt), Epoch: epoch}, func(by state.Writer) error {
+	fence := state.Fence{Key: key, Attempt: xxhash.Sum64String(attempt), Epoch: epoch}
+	fence.Unspared = c.Version < cluster.Version7 && !c.RecordsLost() && a.Control.Topology().Has(cluster.Version8)
+	return a.inEpoch(ctx, fence, func(by state.Writer) error {
 		if _, err := a.newEpoch(ctx); err != nil { // brings the latest topology
 			return err
 		}

@@ -274,8 +274,10 @@ func (s *scanning) resolve(ctx context.Context, items []*scan.Item, selectors []
 				sumBills(groups).Series, float64(s.bytes)/(1<<20), chart.BudgetBytes>>20, share(chart.BudgetBytes/2, s.bytes))
 		}
 		for _, g := range groups {
-			s.sources.Add(&scan.Group{At: g.at, Files: g.Files, Replicas: g.replicas.Nodes}, g.Series)
+			group := &scan.Group{At: g.at, Files: g.Files, Replicas: g.replicas.Nodes}
+			s.sources.Add(group, g.Series)
 			s.sources.AddSpared(g.Spared)
+			s.sources.AddEnds(group, g.Ends)
 		}
 		for _, name := range ask.Shared {
 			if slices.ContainsFunc(s.sources[name].Sources, func(s *scan.Source) bool { return s.AtHome }) {

@@ -9,7 +9,8 @@ State: partly fixed
 **Cause.** A series spares one value, and the later won. The first rule had logged one that now lay in the kept time.
 
 **Fix.** Such a value gives way once its point is stored again. An earlier one that a restore brings first waits for that.
+The tester's model then lost a value in 2 of 180 cases, both because that earlier one lay in the kept time too, and so did not wait. It now does, if it is the last point of its lost span.
 
 **Still open.** If the later point is not loaded again, the earlier one leaves no value when it expires. No wrong one holds. [lost-spans](../lost-spans.md#what-it-cannot-do) says why.
 
-**Test.** `TestALongerRuleSparesTheLastPointBeforeItsCutOff` and `TestAnEarlierValueWaitsUntilTheLoggedOneIsAPointAgain`. `TestAnOlderArchiveLeavesAValueBeforeALoggedOne` is expected to fail.
+**Test.** `TestALongerRuleSparesTheLastPointBeforeItsCutOff`, `TestAValueInTheKeptTimeTakesThePlaceOfOneWhosePointIsBack` and `TestAnEarlierValueWaitsUntilTheLoggedOneIsAPointAgain`. `TestAnOlderArchiveLeavesAValueBeforeALoggedOne` is expected to fail.

@@ -15,8 +15,11 @@ And a lost point that was stored again still got a marker, which took the place 
 A single lost point leaves the undeleted spans when its value gives way to an earlier one. If a written marker must still make room, the logged values that it had ended go with it.
 The tester's model then showed that a delete skipped a device with only lost points in its range, which so went on ending values. It now visits those too.
 
-**Still open.** A field spares one marker, and a stored value cannot be dropped as a spared one can. So it holds across lost points of the kept time if the field needs its marker elsewhere, or has spared a written one.
-So does one that is stored inside a lost span, whose points' times are not kept, or a text at the very time of a lost number. None of this reaches past the last lost point.
-To end them all, scans would have to read the spans themselves.
+A field spares only one marker, so a value still held across a second span, or beside a written marker. A series now logs the start of every such span as an end, and that marker has gone.
+Ends come with a scan's plan, as one more series that ends values, so no worker needed a change. They are worked out when the log is applied, since the bounds of runs that they rest on change with merges, and a snapshot's answers must not.
+A logged value takes 24 more bytes, and an end 8. We did not write real markers: a replacement of the lost points would have left those in place.
 
-**Test.** Those in `spared_kept_time_test.go`. `TestEachLostSpanEndsTheStoredValueBeforeIt` is expected to fail.
+**Still open.** A value that is stored inside a lost span holds across the rest of it, up to its last point at most. The span does not keep its points' times, and nothing tells one such point from a whole history that is loaded again.
+To keep those times would take as much room as retention frees of them.
+
+**Tests.** Those in `spared_kept_time_test.go`, and `TestEachStretchOfLostPointsEndsTheValueThatIsStoredBeforeIt`. `TestAPointThatIsStoredAmongLostOnesEndsAtTheNext` is expected to fail.

@@ -47,3 +47,6 @@ mutant rules-check-sent storage/state/watch_sent.go 's.checkSent(r, spans)' '' .
 mutant rules-announce rules/sent.go 'len(outputs) == 0 ||' 'true ||' ./internal/sim/promises -run TestAStatisticThatIsSentJustAfter
 mutant rules-renamed storage/leaders/rename.go '!slices.Equal(sources, renamed(lineage.Sources(old.Series), selectors, renaming))' 'renamed(lineage.Sources(old.Series), selectors, renaming) == nil && len(lineage.Sources(old.Series)) == 0' ./internal/e2e -run RenamedWithoutTheirPoints
 mutant rules-chain-device storage/state/watch_hold.go ', w.wait.from(r.device.key))' ')' "${chain[@]}"
+mutant rules-chain-further storage/state/watch_hold.go 'from = w.startOf(earlier)' '_ = earlier' ./internal/sim/promises -run TestAChainOfThreeWaits
+mutant rules-restored-silence rules/silence.go 'len(backed) == 0' 'true' ./internal/sim/promises -run TestARestoredSilenceOutlasts
+mutant rules-overtaken-delete storage/state/delete.go 's.recordDeleted(r, e.First, e.Last, e.Recorded)' 's.recordErased(r, e.First, e.Last, e.Recorded, -1<<63)' ./internal/storage/state -run TestADeleteThatTheCutOffOvertakes

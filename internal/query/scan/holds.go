@@ -103,6 +103,9 @@ func (all Sources) enders(l *Line) (found []ender) {
 				found = append(found, ender{i, name, series.EndsAtSameTime(input, name)})
 			}
 		}
+		if all[input].hasEnds {
+			found = append(found, ender{input: i, name: endsOf(input)})
+		}
 	}
 	return found
 }

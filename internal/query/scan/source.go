@@ -47,6 +47,7 @@ type Sources map[series.Series]Stored
 type Stored struct {
 	Sources []*Source
 	spared  derive.Carry
+	hasEnds bool // see AddEnds
 }
 
 // sparedIn returns the spared value, if its time lies in [first, last].

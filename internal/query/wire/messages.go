@@ -13,7 +13,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Ticket Tab Spec Reduction replyHeader ResolveRequest GroupAsk GroupPlan SeriesPlan Segment WorkRequest GroupAt WorkTask
-//msgp:vartuple Drawn Aggregation HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
+//msgp:vartuple Drawn Aggregation HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest Ends
 //msgp:replace cluster.GroupID with:uint32
 
 const (
@@ -159,6 +159,13 @@ type GroupPlan struct {
 	KeptSealed bool // that of the home.Reading
 	Strings    []string
 	Spared     []retention.Spared // without their strings
+	Ends       []Ends             // they need cluster.Version8
+}
+
+// Ends are the ascending times at which lost points end the values of a series.
+type Ends struct {
+	Series series.Series
+	T      []int64
 }
 
 // Bill is what some series are charged.

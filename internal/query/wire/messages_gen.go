@@ -422,6 +422,79 @@ func (z *Drawn) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Ends) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Series.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Series")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.T)))
+	for za0001 := range z.T {
+		o = msgp.AppendInt64(o, z.T[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Ends) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Series.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "T")
+			return
+		}
+		if cap(z.T) >= int(zb0002) {
+			z.T = (z.T)[:zb0002]
+		} else {
+			z.T = make([]int64, zb0002)
+		}
+		for za0001 := range z.T {
+			z.T[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "T", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Ends) Msgsize() (s int) {
+	s = 1 + z.Series.Msgsize() + msgp.ArrayHeaderSize + (len(z.T) * (msgp.Int64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GroupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -679,8 +752,8 @@ func (z *GroupAt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Layout)
 	o, err = z.Bill.MarshalMsg(o)
 	if err != nil {
@@ -724,6 +797,20 @@ func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Spared", za0005)
 			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
+	for za0006 := range z.Ends {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Ends[za0006].Series.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends", za0006, "Series")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Ends[za0006].T)))
+		for za0007 := range z.Ends[za0006].T {
+			o = msgp.AppendInt64(o, z.Ends[za0006].T[za0007])
 		}
 	}
 	return
@@ -883,6 +970,66 @@ func (z *GroupPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends")
+			return
+		}
+		if cap(z.Ends) >= int(zb0007) {
+			z.Ends = (z.Ends)[:zb0007]
+		} else {
+			z.Ends = make([]Ends, zb0007)
+		}
+		for za0006 := range z.Ends {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ends", za0006)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.Ends[za0006].Series.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ends", za0006, "Series")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ends", za0006, "T")
+					return
+				}
+				if cap(z.Ends[za0006].T) >= int(zb0009) {
+					z.Ends[za0006].T = (z.Ends[za0006].T)[:zb0009]
+				} else {
+					z.Ends[za0006].T = make([]int64, zb0009)
+				}
+				for za0007 := range z.Ends[za0006].T {
+					z.Ends[za0006].T[za0007], bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Ends", za0006, "T", za0007)
+						return
+					}
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -916,6 +1063,10 @@ func (z *GroupPlan) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0005 := range z.Spared {
 		s += z.Spared[za0005].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0006 := range z.Ends {
+		s += 1 + z.Ends[za0006].Series.Msgsize() + msgp.ArrayHeaderSize + (len(z.Ends[za0006].T) * (msgp.Int64Size))
 	}
 	return
 }

@@ -201,6 +201,9 @@ func (d *describer) describe(found *groupViews, heads []wire.HeadSpan) {
 		if view.Expired != nil {
 			d.addSpared(view)
 		}
+		if view.Ends != nil {
+			d.addEnds(view)
+		}
 		if d.add(view); d.bytes > chart.BudgetBytes { // only the bill will be sent
 			d.plan.Series, d.plan.Spared, d.segments, d.runs = d.plan.Series[:0], nil, d.segments[:0], d.runs[:0]
 		}

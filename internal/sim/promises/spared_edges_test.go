@@ -307,6 +307,29 @@ func TestADeadDeviceKeepsItsValuesUntilARenameEnds(t *testing.T) {
 	})
 }
 
+// The flags of slots 4 and 12 have expired, and that time is kept again.
+func TestEachStretchOfLostPointsEndsTheValueThatIsStoredBeforeIt(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, inOneWindow, func(r *rig) {
+			s, flag := newSparing(r), fieldOf(0, "flag")
+			s.flagBesidePower(4, 12, 18, 22)
+			s.setRule("flag", 20)
+			s.setRule("flag", 0)
+			s.send([]reading{{flag, spareSlot(1), "7"}, {flag, spareSlot(8), "8"}})
+			if seed%2 == 0 {
+				s.sealVia(s.Any())
+			}
+			want := []string{stateLine(flag, spareSlot(1), spareSlot(4), "7"), stateLine(flag, spareSlot(8), spareSlot(12), "8")}
+			for i, from := range []int{0, 6, 13} {
+				got, _, err := r.heldStates("", spareSlot(from), spareSlot(from), spareSlot(17))
+				r.Must(err)
+				r.Must(sameLines("the states", got, want[i:]))
+			}
+		})
+	})
+}
+
 func TestAnOlderArchiveLeavesAValueBeforeALoggedOne(t *testing.T) {
 	t.Parallel()
 	var shown error

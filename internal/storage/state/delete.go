@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/retention"
@@ -55,7 +54,7 @@ func (e *Delete) apply(s *State, _ []byte) *Result {
 		}
 		r := s.index.byID(id)
 		s.markErasure(r, e.First, e.Last)
-		s.recordErased(r, e.First, e.Last, e.Recorded, math.MinInt64)
+		s.recordDeleted(r, e.First, e.Last, e.Recorded)
 		unsealed := eraser.erase(r)
 		expired, _ := slices.BinarySearch(unsealed, r.keepFrom)
 		done.AddSeries(r.name, e.Sealed[i]+int64(len(unsealed)-expired))

@@ -197,6 +197,7 @@ type Fence struct {
 	Key, Attempt, Epoch uint64
 	Open                bool
 	Node                cluster.NodeID
+	Unspared            bool // as in Restoring; it needs cluster.Version8
 }
 
 // Audit has each replica hash its state.

@@ -25,7 +25,7 @@ func (e *Fence) apply(s *State, _ []byte) *Result {
 	if e.Attempt != r.Attempt {
 		r.Points = 0
 	}
-	r.Attempt, r.Epoch, r.Open, r.Node = e.Attempt, e.Epoch, e.Open, e.Node
+	r.Attempt, r.Epoch, r.Open, r.Node, r.Unspared = e.Attempt, e.Epoch, e.Open, e.Node, e.Unspared
 	result := &Result{Restored: r.Points}
 	slices.SortStableFunc(s.restoring, func(a, b Restoring) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	s.restoring = s.restoring[:min(len(s.restoring), maxRestores)]

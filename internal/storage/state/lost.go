@@ -177,10 +177,27 @@ func (s *State) recordErased(r *record, first, last int64, recorded uint64, due 
 	if from >= before || !s.keepsLosses() || s.following() { // a standby's backups say what it has lost
 		return
 	}
-	if recorded != 0 && s.readable(recorded, recorded+1) && !s.mayHaveGained(Replaced{r.series(), from, before - 1}, recorded) {
+	if s.hasRecorded(r, from, before-1, recorded) {
 		from = max(from, due, s.cutoffsAt(recorded).of(r))
 	}
 	s.setLost(r, united(s.lostNow(r), retention.Lost{Spans: s.storedBounds(r, from, min(last, before-1)).Spans}))
+}
+
+// hasRecorded reports whether the leader's look at an index, if that is not zero, saw all points in [first, last] that had expired.
+func (s *State) hasRecorded(r *record, first, last int64, recorded uint64) bool {
+	return recorded != 0 && s.readable(recorded, recorded+1) && !s.mayHaveGained(Replaced{r.series(), first, last}, recorded)
+}
+
+// recordDeleted is recordErased for a delete. That had begun by the leader's look, so what has expired since counts as deleted.
+func (s *State) recordDeleted(r *record, first, last int64, recorded uint64) {
+	from := max(first, s.purgeFrom(r))
+	if from >= r.keepFrom || !s.keepsLosses() || !s.hasRecorded(r, from, r.keepFrom-1, recorded) {
+		s.recordErased(r, first, last, 0, math.MinInt64)
+		return
+	}
+	for _, span := range s.storedBounds(r, max(from, s.cutoffsAt(recorded).of(r)), min(last, r.keepFrom-1)).Spans {
+		s.mark(r.device, span.First, span.Last)
+	}
 }
 
 // recordUnread comes before a series gives up its expired points, although the leader has not read them. From some time on

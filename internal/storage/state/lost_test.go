@@ -320,3 +320,18 @@ func TestAMoveLearnsOfAValueThatARenameTook(t *testing.T) {
 		}
 	}
 }
+
+// The run has no point between the two cut-offs.
+func TestADeleteThatTheCutOffOvertakesLosesNoPoint(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.apply(&Begin{Define: []series.Series{mode}})
+	id, job := x.s.index.find(mode).id, x.s.Applied
+	built := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: job}}, Runs: []manifest.RunInfo{{Series: id, Count: 2, First: 10, Last: 90}}}
+	x.apply(&Bulk{Job: job, Checked: job, Files: []manifest.Built{built}})
+	x.keepFrom(20)
+	x.spare(mode, 10)
+	looked := x.s.Applied
+	x.keepFrom(50)
+	x.apply(&Delete{ID: WriteID{Low: 1}, Checked: looked, Recorded: looked, First: 0, Last: 100, Series: []uint32{id}, Sealed: []int64{1}, Newest: id, Done: true})
+	x.wantLost(mode, pointAtTime(10))
+}

@@ -88,6 +88,12 @@ func (s *State) Unrecorded(name series.Series) retention.Spans {
 	return u.unrecorded(name)
 }
 
+// mayBeOutdated reports whether a restore brings a value that later points may have ended, of which nothing tells any more.
+func (s *State) mayBeOutdated(given retention.Spared, by Writer) bool {
+	run := s.restoreOf(by)
+	return run != nil && run.Unspared && s.losses.unnamed.unrecorded(given.Series).Meets(given.Value.T, given.Value.T)
+}
+
 func (e *KeepLosses) apply(s *State, _ []byte) *Result {
 	if s.keepsLosses() {
 		return &Result{}

@@ -96,6 +96,8 @@ type View struct {
 	Outline head.Outline
 	// Expired is nil if the series surely has no spared value in the span. See Selection.Spared.
 	Expired *Expired
+	// Ends, with Selection.Spared, are the times at which lost points end the series' values, also outside the span. They are shared.
+	Ends []int64
 }
 
 // Reading is the result of a Read.
@@ -177,7 +179,7 @@ func (rd *reading) views(old []View, records []*record) []View {
 	for i, r := range records {
 		views[i] = View{ID: r.id, Series: r.series(), Type: rd.s.typeAt(r, rd.index), First: rd.first(r), MayBeEmpty: rd.sel.NamesOnly && !rd.surelyHasPoints(r)}
 		if rd.sel.Spared {
-			views[i].Expired = rd.expiredOf(r)
+			views[i].Expired, views[i].Ends = rd.expiredOf(r), rd.s.sparings.at(r.id, rd.index).Ends
 			views[i].MayBeEmpty = views[i].MayBeEmpty && views[i].Expired == nil
 		}
 	}

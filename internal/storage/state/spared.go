@@ -18,7 +18,7 @@ import (
 //
 // The spared value is the later of the logged one and the last x.
 
-const sparingBytes = 96 // of a Sparing, with its share of the map
+const sparingBytes = 120 // of a Sparing, with its share of the map
 
 // sparings has the Sparing of each series that has had one, after any earlier ones that a readable index needs.
 type sparings struct {
@@ -49,7 +49,7 @@ func (all *sparings) add(one Sparing) {
 	all.bytes += one.bytes()
 }
 
-func (one Sparing) bytes() int64 { return int64(sparingBytes + len(one.Value.Text)) }
+func (one Sparing) bytes() int64 { return int64(sparingBytes + len(one.Value.Text) + 8*len(one.Ends)) }
 
 // everHas reports whether any readable index has a logged value of a series.
 func (all *sparings) everHas(id uint32) bool {
@@ -104,7 +104,7 @@ func (s *State) HasSparedValues() bool {
 }
 
 func (s *State) setSparing(r *record, value retention.Value, purgeFrom int64) {
-	s.sparings.add(Sparing{Series: r.id, Index: s.Applied, PurgeFrom: purgeFrom, Value: value})
+	s.sparings.add(Sparing{Series: r.id, Index: s.Applied, PurgeFrom: purgeFrom, Value: value, Ends: s.sparings.now(r.id).Ends})
 }
 
 // purgeFrom returns the time before which nothing needs a series' points.
@@ -201,7 +201,7 @@ func (e *Bestow) apply(s *State, _ []byte) *Result {
 func (s *State) bestow(e *Bestow) {
 	freed := s.newFreeing()
 	for _, given := range e.Values {
-		if !e.changes(s, given) {
+		if !e.changes(s, given) || s.mayBeOutdated(given, e.By) {
 			continue
 		}
 		r := s.define(given.Series)

@@ -11,10 +11,12 @@ import (
 // is not needed, and the series must spare its last point before the cut-off. A restore brings those two in any order, so the
 // earlier one waits behind the logged value, unseen, until that one's point is back.
 
-// waitsBehind reports whether a series would keep a value that its logged one outlasts.
+// waitsBehind reports whether a series would keep a value that its logged one outlasts. One in the kept time must be the last of
+// its lost span, as nothing would end it at the next lost point.
 func (s *State) waitsBehind(r *record, value retention.Value) bool {
-	return s.keepsLosses() && value.Has && value.T < r.keepFrom &&
-		s.sparings.now(r.id).Value.Within(r.keepFrom, math.MaxInt64) && value.Outlasts(s.losses.behind[r.id])
+	own := s.sparings.now(r.id).Value
+	return s.keepsLosses() && value.Has && own.Within(r.keepFrom, math.MaxInt64) && value.T < own.T && value.Outlasts(s.losses.behind[r.id]) &&
+		(value.T < r.keepFrom || !s.lostNow(r).Undeleted.Meets(value.T+1, value.T+1))
 }
 
 // keepBehind takes a value that may be none.

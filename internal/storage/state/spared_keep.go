@@ -76,10 +76,14 @@ func isStandIn(r *record, v retention.Value) bool {
 }
 
 // endOlderValues spares a stale marker in the place of a field's last lost point, while that has left no value and an earlier one
-// could hold past it. A standby's backups bring their own.
+// could hold past it. A standby's backups bring their own. It then sees to the ends of stored values.
 func (s *State) endOlderValues() {
-	for i := 0; i < len(s.losses.doubted) && !s.following(); i++ {
-		s.endOlderValuesOf(s.losses.doubted[i].series().Numbers())
+	for i := 0; i < len(s.losses.doubted); i++ {
+		field := s.losses.doubted[i].series().Numbers()
+		if !s.following() {
+			s.endOlderValuesOf(field)
+		}
+		s.endStoredValues(s.kindsOf(field))
 	}
 	s.losses.doubted = nil
 }
@@ -108,7 +112,7 @@ func (s *State) endOlderValuesOf(field series.Series) {
 	if end, ends := s.lastGone(field, kinds); ends && slices.ContainsFunc(kinds, func(r *record) bool { return s.mayHoldPast(r, end) }) {
 		wanted = retention.Value{Has: true, T: end, V: standIn}
 	}
-	if wanted = s.endStoredValue(kinds, s.endInKeptTime(field, kinds, wanted)); !wanted.Has && s.index.find(field.Stale()) == nil {
+	if wanted = s.endInKeptTime(field, kinds, wanted); !wanted.Has && s.index.find(field.Stale()) == nil {
 		return
 	}
 	markers := s.define(field.Stale())

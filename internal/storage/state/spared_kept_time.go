@@ -9,7 +9,8 @@ import (
 )
 
 // Lost points lie in the kept time once a cut-off has gone back, or a rename has brought them under a longer rule. A stored point
-// may then come before them, and must not hold past the first. A marker at a lost point ends nothing that the point would not.
+// may then come before them, and must not hold past the first. So a series logs the times at which lost spans begin after its stored
+// points, as its ends. Scans take those for stale markers, and one at a lost point ends nothing that the point would not.
 
 // lostInKeptTime returns those of a series' undeleted spans that reach its cut-off.
 func (s *State) lostInKeptTime(r *record) retention.Spans {
@@ -20,52 +21,42 @@ func (s *State) lostInKeptTime(r *record) retention.Spans {
 	return spans
 }
 
-// endStoredValue returns the marker that a field needs if the latest lost span that follows a stored point is to end it. That
-// replaces the wanted one only where it does that one's work too, and never one that was written.
-func (s *State) endStoredValue(kinds []*record, wanted retention.Value) retention.Value {
-	var best retention.Value
+// endStoredValues brings the ends of a field's numbers and text up to date.
+func (s *State) endStoredValues(kinds []*record) {
 	for _, r := range kinds {
-		spans := s.lostInKeptTime(r)
-		if last, has := spans.End(); has {
+		if last, has := s.lostInKeptTime(r).End(); has {
 			s.awaitReturn(last)
 		}
-		if t, has := s.lastUnended(r, spans, kinds); has && (!best.Has || t > best.T) {
-			best = retention.Value{Has: true, T: t, V: standIn}
+	}
+	for _, r := range kinds {
+		if own, ends := s.sparings.now(r.id), s.endsOf(r, kinds); !slices.Equal(own.Ends, ends) {
+			own.Index, own.Ends = s.Applied, ends
+			s.sparings.add(own)
 		}
 	}
-	isInTheWay := func(r *record) bool {
-		value := s.sparings.now(r.id).Value
-		if series.IsStale(r.name) {
-			return value.Has && !isStandIn(r, value)
-		}
-		return wanted.Has && (value.Within(best.T, wanted.T) || s.mayStoreNow(r, best.T, wanted.T))
-	}
-	if !best.Has || wanted.Has && wanted.T < best.T || slices.ContainsFunc(kinds, isInTheWay) {
-		return wanted
-	}
-	return best
 }
 
-// lastUnended returns the start of the latest of a series' lost spans up to which a stored point of its field may hold.
-func (s *State) lastUnended(r *record, spans retention.Spans, kinds []*record) (int64, bool) {
-	storedIn := func(first, last int64) bool {
-		return slices.ContainsFunc(kinds, func(kind *record) bool {
-			return !series.IsStale(kind.name) && s.mayStoreNow(kind, max(first, s.purgeFrom(kind)), last)
-		})
+// endsOf returns the ascending times at which lost points of a field may end a value of one of its series.
+func (s *State) endsOf(r *record, kinds []*record) (ends []int64) {
+	hasValueIn := func(first, last int64) bool {
+		return s.sparings.now(r.id).Value.Within(first, last) || s.mayStoreNow(r, max(first, s.purgeFrom(r)), last)
 	}
-	for i, span := range slices.Backward(spans) {
-		if span.First == math.MinInt64 || !storedIn(math.MinInt64, span.First-1) {
-			break
-		}
-		from := int64(math.MinInt64)
-		if i > 0 {
-			from = spans[i-1].First
-		}
-		if storedIn(from, span.First-1) && !s.isBack(r, span) {
-			return span.First, true
+	for i := 0; i < len(kinds) && !series.IsStale(r.name); i++ {
+		for _, span := range s.lostInKeptTime(kinds[i]) {
+			t := span.First
+			if t == math.MinInt64 || !hasValueIn(math.MinInt64, t) || s.isBack(kinds[i], span) {
+				continue
+			}
+			if hasValueIn(math.MinInt64, t-1) {
+				ends = append(ends, t)
+			}
+			if series.EndsAtSameTime(r.series(), kinds[i].series()) && hasValueIn(t, t) { // a marker ends no text of its own time
+				ends = append(ends, t+1)
+			}
 		}
 	}
-	return 0, false
+	slices.Sort(ends)
+	return slices.Compact(ends)
 }
 
 // isBack reports whether a series seems to have the first point of a lost span again, or spares it. Where a delete has cut the

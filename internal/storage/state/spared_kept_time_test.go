@@ -1,8 +1,9 @@
 package state
 
 import (
-	"fmt"
+	"errors"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/shardline/shardline/internal/base/knownbug"
@@ -24,6 +25,17 @@ func (x *expiring) bring(of series.Series, first, last int64) {
 
 func markerAt(t int64) retention.Value { return retention.Value{Has: true, T: t, V: standIn} }
 
+func (x *expiring) wantEnds(of series.Series, want ...int64) {
+	x.Helper()
+	reading, _, err := x.s.Read(x.s.Applied, &Selection{Exact: []series.Series{of}, Kinds: new(series.NumbersAndText), First: math.MinInt64, Last: math.MaxInt64, Spared: true})
+	if err != nil {
+		x.Fatal(err)
+	}
+	if at := slices.IndexFunc(reading.Views, func(v View) bool { return v.Series == of }); !slices.Equal(reading.Views[at].Ends, want) {
+		x.Errorf("the values of %q end at %v, want %v", of.Name, reading.Views[at].Ends, want)
+	}
+}
+
 func TestLostPointsInTheKeptTimeEndAStoredValue(t *testing.T) {
 	for _, storedFirst := range []bool{true, false} {
 		x, mode := newExpiring(t, true), fieldOf("mode")
@@ -31,13 +43,14 @@ func TestLostPointsInTheKeptTimeEndAStoredValue(t *testing.T) {
 			x.write(mode, false, 10)
 		}
 		if x.bring(mode, 20, 90); !storedFirst {
-			x.wantLogged(mode.Stale(), retention.Value{})
+			x.wantEnds(mode)
 			x.write(mode, false, 10)
 		}
-		x.wantLogged(mode.Stale(), markerAt(20))
+		x.wantEnds(mode, 20)
 		x.erase(mode, 80, 95)
-		x.wantLogged(mode.Stale(), markerAt(20))
+		x.wantEnds(mode, 20)
 		x.write(mode, false, 20, 50, 79)
+		x.wantEnds(mode)
 		x.wantLogged(mode.Stale(), retention.Value{})
 	}
 }
@@ -130,12 +143,19 @@ func TestUnsparedPointsEndARestoredValueAfterTheirTraceHasGone(t *testing.T) {
 			past(x)
 			x.apply(&KeepLosses{})
 			x.keepFrom(100)
-			x.write(mode, true, 10)
-			var shown error
-			if x.s.index.find(mode.Stale()) == nil && x.s.sparings.now(x.s.index.find(mode).id).Value.Has {
-				shown = fmt.Errorf("the value of time %d holds", x.s.sparings.now(x.s.index.find(mode).id).Value.T)
+			for epoch, unspared := range []bool{true, false} {
+				by := Writer{Key: 7, Epoch: uint64(1 + epoch)}
+				x.apply(&Fence{Key: by.Key, Epoch: by.Epoch, Open: true, Unspared: unspared})
+				left := &Bestow{Checked: x.s.Applied, By: by}
+				if err := left.leaveOut(mode, []int64{10}, []float64{10}, nil); err != nil {
+					t.Fatal(err)
+				}
+				if x.apply(left); unspared {
+					x.wantLogged(mode, retention.Value{})
+				} else {
+					x.wantLogged(mode, valueAtTime(10))
+				}
 			}
-			knownbug.Expect(t, "restore_after_upgrade_brings_older_value", shown, "the value of time 10 holds")
 		})
 	}
 }
@@ -145,9 +165,41 @@ func TestEachLostSpanEndsTheStoredValueBeforeIt(t *testing.T) {
 	x.write(mode, false, 10, 50)
 	x.bring(mode, 20, 30)
 	x.bring(mode, 60, 90)
+	x.bring(mode.Stale(), 40, 40)
+	x.wantEnds(mode, 20, 60) // the marker is spared
+	x.erase(mode, 15, 35)
+	x.wantEnds(mode, 60)
+}
+
+func TestALostNumberEndsAStoredTextOfItsOwnTime(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.bring(mode, 20, 20)
+	x.bring(mode, 90, 90)
+	x.write(mode.Text(), false, 10, 20)
+	x.wantEnds(mode.Text(), 20, 21) // the later number is spared
+}
+
+// A restore brings the value of its backup, and a point that has expired since.
+func TestAValueInTheKeptTimeTakesThePlaceOfOneWhosePointIsBack(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.bring(mode, 60, 60)
+	x.bring(mode, 30, 30)
+	x.wantLogged(mode, valueAtTime(60))
+	x.write(mode, false, 60)
+	x.wantLogged(mode, valueAtTime(30))
+	x.write(mode, false, 80)
+	x.apply(&Bestow{Checked: x.s.Applied, Lost: []retention.Lost{retention.Lost{Series: mode}.With(retention.Spans{pointAtTime(40), pointAtTime(50)})}})
+	x.wantEnds(mode, 40, 50)
+}
+
+// Nothing tells it from a span whose points are all back.
+func TestAPointThatIsStoredAmongLostOnesEndsAtTheNext(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.bring(mode, 20, 90)
+	x.write(mode, false, 50)
 	var shown error
-	if marker := x.s.sparings.now(x.s.index.find(mode.Stale()).id).Value; !marker.Within(11, 20) {
-		shown = fmt.Errorf("the only marker is at %d", marker.T)
+	if ends := x.s.sparings.now(x.s.index.find(mode).id).Ends; !slices.ContainsFunc(ends, func(t int64) bool { return 50 < t && t < 90 }) {
+		shown = errors.New("its value holds up to the last")
 	}
-	knownbug.Expect(t, "rename_to_longer_retention_keeps_ended_value", shown, "the only marker is at 60")
+	knownbug.Expect(t, "rename_to_longer_retention_keeps_ended_value", shown, "its value holds up to the last")
 }

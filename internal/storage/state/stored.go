@@ -156,6 +156,8 @@ type Restoring struct {
 	Open    bool
 	Node    cluster.NodeID // that runs it
 	Points  int64          // that the attempt has written, and that were new
+	// Unspared says that its backup may be from a release that spared no value, and so let later points expire without a trace.
+	Unspared bool
 }
 
 // Arrivals is the log index of each point that one seal took out of the head.
@@ -217,6 +219,7 @@ type Sparing struct {
 	Index     uint64
 	PurgeFrom int64
 	Value     retention.Value
+	Ends      []int64 // see spared_kept_time.go; they need a KeepLosses
 }
 
 // Retyping says that a series had the series.Type From before the entry at Index.

@@ -1775,14 +1775,15 @@ func (z OwnCutoff) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Restoring) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Key)
 	o = msgp.AppendUint64(o, z.Attempt)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendBool(o, z.Open)
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendInt64(o, z.Points)
+	o = msgp.AppendBool(o, z.Unspared)
 	return
 }
 
@@ -1847,6 +1848,14 @@ func (z *Restoring) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unspared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unspared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1861,7 +1870,7 @@ func (z *Restoring) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Restoring) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -1930,8 +1939,8 @@ func (z Retyping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sparing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, z.Series)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.PurgeFrom)
@@ -1939,6 +1948,10 @@ func (z *Sparing) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Value")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
+	for za0001 := range z.Ends {
+		o = msgp.AppendInt64(o, z.Ends[za0001])
 	}
 	return
 }
@@ -1984,6 +1997,27 @@ func (z *Sparing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends")
+			return
+		}
+		if cap(z.Ends) >= int(zb0002) {
+			z.Ends = (z.Ends)[:zb0002]
+		} else {
+			z.Ends = make([]int64, zb0002)
+		}
+		for za0001 := range z.Ends {
+			z.Ends[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ends", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1998,7 +2032,7 @@ func (z *Sparing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sparing) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + z.Value.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + z.Value.Msgsize() + msgp.ArrayHeaderSize + (len(z.Ends) * (msgp.Int64Size))
 	return
 }
 
