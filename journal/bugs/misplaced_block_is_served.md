@@ -11,9 +11,11 @@ State: fixed
 **Fix.** From cluster version 8, a slice's checksums are seeded with a salt that the manifest has too. A read does what it did, and opening a file compares two numbers. A run takes 2 more bytes, and a reference to a file 3.
 Each run has its own salt, so a merge still copies runs without touching their units. Backups with such slices need version 8.
 
+Side files had the same hole. Their checksums now start from a hash of the slices that they are of.
+
 **Not chosen.** Comparing a run's bounds with the manifest misses two slices of the same times, as those of two groups often are. Hashing a small file when it is opened misses pages that are read again later.
 A checksum for each page of a local copy would also guard older slices, but costs every read from the disk a second pass, and a table for each file.
 
 **What it does not guard.** Runs that were written before version 8 have no salt until they are coded again. Blocks of clocks have none, and pass only if they also have the first time that their leaf names.
 
-**Tests.** `TestASliceThatHoldsAnothersBytesIsNotServed` and `TestNoPartOfAnotherFilePassesForItsOwn`.
+**Tests.** `TestASliceThatHoldsAnothersBytesIsNotServed`, `TestNoPartOfAnotherFilePassesForItsOwn` and `TestAnotherFilesBlockIsDamage`.

@@ -18,6 +18,7 @@ type Table struct {
 
 	blocks    int
 	blocksEnd int64
+	salt      int64
 	roots     []Key // the first of each page of the index
 }
 
@@ -39,7 +40,8 @@ func Open(read ReadAt, size int64) (*Table, error) {
 	tail, trailer := tail[:len(tail)-trailerBytes], tail[len(tail)-trailerBytes:]
 	length := int64(le.Uint32(trailer))
 	at := size - int64(trailerBytes) - length
-	if string(trailer[6:]) != magic || le.Uint16(trailer[4:]) != version || at < 0 {
+	format := le.Uint16(trailer[4:])
+	if string(trailer[6:]) != magic || format != version && format != saltedVersion || at < 0 {
 		return nil, damaged("no trailer of this version", size-int64(trailerBytes))
 	}
 	if length > int64(len(tail)) {
@@ -59,6 +61,9 @@ func Open(read ReadAt, size int64) (*Table, error) {
 	}
 	for b := range slices.Chunk(rest[:sources*sourceBytes], sourceBytes) {
 		t.Sources = append(t.Sources, Source{le.Uint64(b), le.Uint64(b[8:])})
+	}
+	if format == saltedVersion {
+		t.salt = saltOf(t.Sources)
 	}
 	for b := range slices.Chunk(rest[sources*sourceBytes:], keyBytes) {
 		t.roots = append(t.roots, keyAt(b))
@@ -113,7 +118,7 @@ func (s *Scanner) readIndex(t *Table, read ReadAt, page int) (indexPage, error) 
 	if err := read(index, at); err != nil {
 		return nil, err
 	}
-	index, ok := unseal(index, at)
+	index, ok := unseal(index, at+t.salt)
 	if !ok {
 		return nil, damaged("bad page of the index", at)
 	}
@@ -170,7 +175,7 @@ func (s *Scanner) scanBlocks(t *Table, read ReadAt, index indexPage, first, last
 		return err
 	}
 	for i := from; i < to; i++ {
-		block, ok := unseal(s.blocks[index.offset(i)-start:index.offset(i+1)-start], index.offset(i))
+		block, ok := unseal(s.blocks[index.offset(i)-start:index.offset(i+1)-start], index.offset(i)+t.salt)
 		if !ok || !scanBlock(block, index.key(i), len(t.Sources), first, last, visit) {
 			return damaged("bad block", index.offset(i))
 		}

@@ -16,6 +16,8 @@ import (
 const (
 	magic   = "SHSD"
 	version = 1
+	// saltedVersion starts the checksums from the sources too, so that no other file's bytes pass. It needs cluster.Version8.
+	saltedVersion = 2
 
 	blockBytes   = 4 << 10 // a block ends at the first new key after so many
 	indexLen     = 128     // blocks in a page of the index
@@ -68,7 +70,15 @@ func keyAt(b []byte) Key {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// checksum covers where the bytes lie too, so that a damaged offset cannot lead to other sound ones.
+func saltOf(sources []Source) (salt int64) {
+	for _, s := range sources {
+		salt = (salt + int64(s.Job) + int64(s.Checksum)) * 0x2545f4914f6cdd1d
+		salt ^= salt >> 32
+	}
+	return salt
+}
+
+// checksum covers where the bytes lie too, so that a damaged offset cannot lead to other sound ones. The offset includes any salt.
 func checksum(data []byte, offset int64) uint32 {
 	return crc32.Update(uint32(offset), castagnoli, data)
 }

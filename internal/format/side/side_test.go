@@ -30,7 +30,7 @@ var twoSources = []Source{{1, 2}, {3, 4}}
 
 func fileOf(pages []page) []byte {
 	var file bytes.Buffer
-	w := NewWriter(&file, twoSources)
+	w := NewWriter(&file, twoSources, len(pages)%2 == 0)
 	for _, p := range pages {
 		w.Add(p.Key, p.source, []byte(p.data))
 	}
@@ -110,4 +110,27 @@ func FuzzFile(f *testing.F) {
 			}
 		})
 	})
+}
+
+func TestAnotherFilesBlockIsDamage(t *testing.T) {
+	var files [2]bytes.Buffer
+	for i := range files {
+		w := NewWriter(&files[i], []Source{{Job: 1, Checksum: uint64(i)}}, true)
+		w.Add(Key{}, 0, []byte{byte(i)})
+		if _, err := w.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	data := files[0].Bytes()
+	read := func(dst []byte, offset int64) error { copy(dst, data[offset:]); return nil }
+	table, err := Open(read, int64(len(data)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, want := range []error{nil, ErrDamaged} {
+		copy(data, files[i].Bytes()[:table.blocksEnd])
+		if err := new(Scanner).Scan(table, read, Key{}, Key{}, func(Key, int, []byte) {}); !errors.Is(err, want) {
+			t.Errorf("the block of file %d gives %v", i, err)
+		}
+	}
 }

@@ -11,6 +11,8 @@ import (
 type Writer struct {
 	out     io.Writer
 	sources []Source
+	salt    int64
+	version uint16
 	written int64
 	err     error
 
@@ -21,8 +23,12 @@ type Writer struct {
 }
 
 // NewWriter starts a file with pages of some sources, which must be sorted.
-func NewWriter(out io.Writer, sources []Source) *Writer {
-	return &Writer{out: out, sources: sources, least: math.MaxUint32}
+func NewWriter(out io.Writer, sources []Source, salted bool) *Writer {
+	w := &Writer{out: out, sources: sources, version: version, least: math.MaxUint32}
+	if salted {
+		w.salt, w.version = saltOf(sources), saltedVersion
+	}
+	return w
 }
 
 // Add appends a page of the source with an index. Keys must not fall.
@@ -46,7 +52,7 @@ func (w *Writer) endBlock() {
 
 // writeUnit adds a checksum to some bytes, and writes and returns them.
 func (w *Writer) writeUnit(data []byte) []byte {
-	data = binary.LittleEndian.AppendUint32(data, checksum(data, w.written))
+	data = binary.LittleEndian.AppendUint32(data, checksum(data, w.written+w.salt))
 	w.write(data)
 	return data
 }
@@ -77,7 +83,8 @@ func (w *Writer) Close() (int64, error) {
 		footer = append(footer, page[:keyBytes]...)
 		w.writeUnit(le.AppendUint64(page, end))
 	}
+	w.salt = 0 // the footer names the sources
 	footer = w.writeUnit(footer)
-	w.write(append(le.AppendUint16(le.AppendUint32(nil, uint32(len(footer))), version), magic...))
+	w.write(append(le.AppendUint16(le.AppendUint32(nil, uint32(len(footer))), w.version), magic...))
 	return w.written, w.err
 }

@@ -54,7 +54,7 @@ func (s *Store) writeAlmanac(ctx context.Context, out io.Writer, of *season, old
 			return err
 		}
 		a.sources = slices.SortedFunc(maps.Keys(named), side.CompareSources)
-		w := side.NewWriter(out, a.sources)
+		w := side.NewWriter(out, a.sources, s.salts())
 		if err := a.eachChapter(func(chapter uint32, runs []joinedRun) error { return a.writeChapter(ctx, w, chapter, runs) }); err != nil {
 			return err
 		}

@@ -126,7 +126,7 @@ func Build(f *slice.File, ref *cluster.FileRef, builder *levels.Builder, step fu
 		size += len(piles[l].data) + len(piles[l].data)/64 + 8*len(piles[l].pages)
 	}
 	out := bytes.NewBuffer(make([]byte, 0, size))
-	w := side.NewWriter(out, []side.Source{sourceOf(ref)})
+	w := side.NewWriter(out, []side.Source{sourceOf(ref)}, ref.Salt != 0)
 	for l := range piles {
 		piles[l].moveTo(w)
 		piles[l] = pile{}

@@ -32,10 +32,12 @@ type composition struct {
 	pile     pile
 }
 
+func (s *Store) salts() bool { return s.cfg.Topology().Has(cluster.Version8) }
+
 // compose writes a file with the levels of some sorted sources, from whichever of the group's files have them.
 func (s *Store) compose(ctx context.Context, out io.Writer, group cluster.GroupID, sources []side.Source, omit func(levels.Level) bool) error {
 	c := composition{Store: s, sources: sources}
-	return c.write(ctx, side.NewWriter(out, sources), group, omit)
+	return c.write(ctx, side.NewWriter(out, sources, s.salts()), group, omit)
 }
 
 func (c *composition) write(ctx context.Context, w *side.Writer, group cluster.GroupID, omit func(levels.Level) bool) error {

@@ -103,7 +103,7 @@ func (g *shelf) find(ref *cluster.FileRef, level levels.Level) (side.Source, *fi
 func (k *keeper) thin(ctx context.Context, ref *cluster.FileRef) error {
 	_, err := k.write(ctx, nameOf(ref), ref.Size/8+1<<10, func(out io.Writer) error {
 		c := composition{Store: k.Store, sources: []side.Source{sourceOf(unthinned(ref))}, thinsFor: k.cfg.Topology().SliceNanos * ref.Windows()}
-		return c.write(ctx, side.NewWriter(out, []side.Source{sourceOf(ref)}), k.group, unwanted(ref).has)
+		return c.write(ctx, side.NewWriter(out, []side.Source{sourceOf(ref)}, k.salts()), k.group, unwanted(ref).has)
 	})
 	return err
 }
