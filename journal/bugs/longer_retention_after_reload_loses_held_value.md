@@ -13,4 +13,6 @@ The tester's model then lost a value in 2 of 180 cases, both because that earlie
 
 **Still open.** If the later point is not loaded again, the earlier one leaves no value when it expires. No wrong one holds. [lost-spans](../lost-spans.md#what-it-cannot-do) says why.
 
+The same model finds no value after an upgrade from 0.7.0 and a longer rule, where an earlier one should hold up to a later spared value. That release kept no record of the points between the two, so any time there may have had one.
+
 **Test.** `TestALongerRuleSparesTheLastPointBeforeItsCutOff`, `TestAValueInTheKeptTimeTakesThePlaceOfOneWhosePointIsBack` and `TestAnEarlierValueWaitsUntilTheLoggedOneIsAPointAgain`. `TestAnOlderArchiveLeavesAValueBeforeALoggedOne` is expected to fail.

@@ -15,7 +15,7 @@ And a lost point that was stored again still got a marker, which took the place 
 A single lost point leaves the undeleted spans when its value gives way to an earlier one. If a written marker must still make room, the logged values that it had ended go with it.
 The tester's model then showed that a delete skipped a device with only lost points in its range, which so went on ending values. It now visits those too.
 
-A field spares only one marker, so a value still held across a second span, or beside a written marker. A series now logs the start of every such span as an end, and that marker has gone.
+A field spares only one marker, so a value still held across a second span, or beside a written marker. A series now logs the start of every such span as an end, and that marker has gone. So has the one that ended a spared value there, for which the tester's model had seen a value dropped.
 Ends come with a scan's plan, as one more series that ends values, so no worker needed a change. They are worked out when the log is applied, since the bounds of runs that they rest on change with merges, and a snapshot's answers must not.
 A logged value takes 24 more bytes, and an end 8. We did not write real markers: a replacement of the lost points would have left those in place.
 

@@ -171,11 +171,9 @@ func TestAnEndedValueStaysEndedWhenTheCutOffGoesBack(t *testing.T) {
 			Lost: []retention.Lost{retention.Lost{Series: ender}.With(retention.Spans{{First: 12, Last: 90}})},
 		})
 		x.wantLogged(power, valueAtTime(10))
-		if x.keepFrom(50); series.IsStale(ender.Name) {
-			x.wantLogged(power, retention.Value{})
-		} else {
-			x.wantLogged(power.Stale(), retention.Value{Has: true, T: 12, V: standIn})
-		}
+		x.keepFrom(50)
+		x.wantLogged(power, valueAtTime(10))
+		x.wantEnds(power, 12)
 	}
 }
 

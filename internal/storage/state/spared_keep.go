@@ -112,7 +112,7 @@ func (s *State) endOlderValuesOf(field series.Series) {
 	if end, ends := s.lastGone(field, kinds); ends && slices.ContainsFunc(kinds, func(r *record) bool { return s.mayHoldPast(r, end) }) {
 		wanted = retention.Value{Has: true, T: end, V: standIn}
 	}
-	if wanted = s.endInKeptTime(field, kinds, wanted); !wanted.Has && s.index.find(field.Stale()) == nil {
+	if !wanted.Has && s.index.find(field.Stale()) == nil {
 		return
 	}
 	markers := s.define(field.Stale())
@@ -124,58 +124,6 @@ func (s *State) endOlderValuesOf(field series.Series) {
 			s.awaitReturn(wanted.T)
 		}
 	}
-}
-
-// endInKeptTime is for a field whose last lost points lie in the kept time, as after a restore. A logged value then holds up to
-// those, although earlier ones have ended it. It returns the marker that the field needs in place of the wanted one, and takes
-// the value if the field needs another marker already.
-func (s *State) endInKeptTime(field series.Series, kinds []*record, wanted retention.Value) retention.Value {
-	for _, r := range kinds {
-		own := s.sparings.now(r.id)
-		if !own.Value.Has || series.IsStale(r.name) {
-			continue
-		}
-		end, isEnded := s.firstEnder(r, own.Value.T)
-		if !isEnded {
-			continue
-		}
-		var written retention.Value
-		if markers := s.index.find(field.Stale()); markers != nil && !isStandIn(markers, s.sparings.now(markers.id).Value) {
-			written = s.sparings.now(markers.id).Value
-		}
-		if wanted.Has || written.Within(end, math.MaxInt64) {
-			s.setSparing(r, retention.Value{}, own.PurgeFrom)
-		} else {
-			wanted = retention.Value{Has: true, T: end, V: standIn}
-		}
-	}
-	return wanted
-}
-
-// firstEnder returns the earliest time at which another kind may have lost a point that ended a series' value, if that kind has
-// also lost a later one in the kept time.
-func (s *State) firstEnder(r *record, valueAt int64) (first int64, has bool) {
-	for _, name := range r.series().Enders() {
-		undeleted, other := s.losses.forgotten[name].Undeleted, s.index.find(name)
-		if other != nil {
-			undeleted = s.lostNow(other).Undeleted
-		}
-		last, _ := undeleted.End()
-		if len(undeleted) == 0 || last < r.keepFrom || last <= valueAt {
-			continue
-		}
-		between := undeleted.Within(valueAt+1, last-1)
-		if series.EndsAtSameTime(r.series(), name) && undeleted.Meets(valueAt, valueAt) && !s.hasAgain(other, valueAt) {
-			between = between.Union(retention.Spans{{First: valueAt + 1, Last: valueAt + 1}}) // a marker ends no text of its own time
-		}
-		if len(between) == 0 || has && first <= between[0].First {
-			continue
-		}
-		if t := between[0].First; other == nil || t < other.keepFrom || !s.mayStoreNow(other, t, between[0].Last) { // unless it has them again
-			first, has = t, true
-		}
-	}
-	return first, has
 }
 
 // lastGone returns the time up to which a field has lost points that have left no value, unless a later value ends them all.

@@ -55,8 +55,39 @@ func (s *State) endsOf(r *record, kinds []*record) (ends []int64) {
 			}
 		}
 	}
+	if own := s.sparings.now(r.id).Value; own.Has {
+		if t, isEnded := s.firstEnder(r, own.T); isEnded {
+			ends = append(ends, t)
+		}
+	}
 	slices.Sort(ends)
 	return slices.Compact(ends)
+}
+
+// firstEnder returns the earliest time at which another kind may have lost a point that ended a series' value, if that kind has
+// also lost a later one in the kept time.
+func (s *State) firstEnder(r *record, valueAt int64) (first int64, has bool) {
+	for _, name := range r.series().Enders() {
+		undeleted, other := s.losses.forgotten[name].Undeleted, s.index.find(name)
+		if other != nil {
+			undeleted = s.lostNow(other).Undeleted
+		}
+		last, _ := undeleted.End()
+		if len(undeleted) == 0 || last < r.keepFrom || last <= valueAt {
+			continue
+		}
+		between := undeleted.Within(valueAt+1, last-1)
+		if series.EndsAtSameTime(r.series(), name) && undeleted.Meets(valueAt, valueAt) && !s.hasAgain(other, valueAt) {
+			between = between.Union(retention.Spans{{First: valueAt + 1, Last: valueAt + 1}}) // a marker ends no text of its own time
+		}
+		if len(between) == 0 || has && first <= between[0].First {
+			continue
+		}
+		if t := between[0].First; other == nil || t < other.keepFrom || !s.mayStoreNow(other, t, between[0].Last) { // unless it has them again
+			first, has = t, true
+		}
+	}
+	return first, has
 }
 
 // isBack reports whether a series seems to have the first point of a lost span again, or spares it. Where a delete has cut the

@@ -55,13 +55,13 @@ func TestLostPointsInTheKeptTimeEndAStoredValue(t *testing.T) {
 	}
 }
 
-func TestAMarkerInsideALostSpanGoesWhenLaterPointsAreBack(t *testing.T) {
+func TestAnEndInsideALostSpanGoesWhenLaterPointsAreBack(t *testing.T) {
 	x, power := newExpiring(t, true), fieldOf("power")
 	x.bring(power.Text(), 10, 90)
 	x.bring(power, 50, 50)
-	x.wantLogged(power.Stale(), markerAt(51))
+	x.wantEnds(power, 51)
 	x.write(power.Text(), false, 60)
-	x.wantLogged(power.Stale(), retention.Value{})
+	x.wantEnds(power)
 }
 
 func TestALostNumberInTheKeptTimeEndsATextOfItsOwnTime(t *testing.T) {
@@ -69,10 +69,10 @@ func TestALostNumberInTheKeptTimeEndsATextOfItsOwnTime(t *testing.T) {
 	x.bring(power, 10, 10)
 	x.bring(power, 50, 50)
 	x.bring(power.Text(), 10, 10)
-	x.wantLogged(power.Stale(), markerAt(11))
+	x.wantEnds(power.Text(), 11)
 	x.write(power, false, 10)
 	x.erase(power, 50, 50)
-	x.wantLogged(power.Stale(), markerAt(10))
+	x.wantEnds(power.Text())
 }
 
 func TestAPointThatIsStoredAgainLeavesAWrittenMarkerInPlace(t *testing.T) {
@@ -177,6 +177,15 @@ func TestALostNumberEndsAStoredTextOfItsOwnTime(t *testing.T) {
 	x.bring(mode, 90, 90)
 	x.write(mode.Text(), false, 10, 20)
 	x.wantEnds(mode.Text(), 20, 21) // the later number is spared
+}
+
+func TestAValueHoldsUpToLostPointsBesideAWrittenMarker(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.bring(mode.Text(), 50, 50)
+	x.bring(mode.Stale(), 50, 50)
+	x.bring(mode, 60, 70)
+	x.wantLogged(mode.Text(), valueAtTime(50))
+	x.wantEnds(mode.Text(), 60)
 }
 
 // A restore brings the value of its backup, and a point that has expired since.
