@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
+	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
 // cutAt makes a shard of the points between each two indexes.
@@ -26,6 +27,11 @@ func sketchShort(t *testing.T, spec *Spec, all []shard, times []int64, values []
 	t.Helper()
 	shards, pieces := clipShards(all, spec)
 	how.ShortSketches = true
+	for i := range pieces {
+		if p := &pieces[i]; !p.Exact && spec.Points%2 == 0 { // an estimate, which may be far off
+			p.Excess = p.Count * int64(spec.Points%10) / 8
+		}
+	}
 	job := NewChart(spec, pieces, how)
 	cost := drive(t, new(Worker), job, spec, shards)
 	gotT, gotV := job.Result(nil, nil)
@@ -155,4 +161,26 @@ func TestOuterPointsHaveEveryCorner(t *testing.T) {
 			}
 		}
 	}
+}
+
+func FuzzTail(f *testing.F) {
+	const n = 600
+	spec := &Spec{Method: chart.LTTB, End: 2 * n, Points: 10}
+	for _, period := range []float64{1, 1000} {
+		times, values := make([]int64, n), make([]float64, n)
+		for i := range n {
+			times[i], values[i] = int64(1+i), math.Sin(float64(i)/period)
+		}
+		w := &Worker{spec: spec}
+		w.Part.Reset(nil, times, values, 0, n)
+		f.Add(w.appendTail(nil, [3]int{0, n / 2, n}))
+	}
+	w := &Worker{spec: spec}
+	f.Fuzz(func(t *testing.T, tail []byte) {
+		var rest, next sample.Rounded
+		next.Reset().Add(sample.Point{T: 2 * n, V: 1})
+		if ok, sure := w.walkTail(tail, sample.Point{}, &rest, &next); ok && sure && len(w.picks) != 2 {
+			t.Fatalf("got the picks %v", w.picks)
+		}
+	})
 }

@@ -268,7 +268,11 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, badRound uint8, inAnswer bool, at uint8, change byte) {
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[badRound/4%2], End: 90, Points: 20}
 		shards, pieces := clipShards(shards, spec)
-		job := NewChart(spec, pieces, Strategy{Way: TwoGuesses, Hulls: badRound/8%2 == 1, ShortSketches: badRound/16%2 == 1, SpareBytes: 4096})
+		how := Strategy{Way: TwoGuesses, Hulls: badRound/8%2 == 1}
+		if badRound/16%2 == 1 {
+			how.ShortSketches, how.SpareBytes, pieces = true, 4096, pieces[:2+badRound/32%5]
+		}
+		job := NewChart(spec, pieces, how)
 		var w Worker
 		for round := range uint8(20) {
 			var r Round
