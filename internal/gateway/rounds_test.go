@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -26,7 +27,7 @@ func TestRecentRangeFromDiskTakesTwoRounds(t *testing.T) {
 	}
 	w.shortOfCache()
 	w.run(t, func() {
-		if cost, _ := w.nodes[0].mustChart(request("a", 100)); cost.Rounds != 2 || w.fetches > 0 || cost.MovedBytes > cost.ReservedBytes {
+		if cost, _ := w.nodes[0].mustChart(request("a", 1500)); cost.Rounds != 2 || w.fetches > 0 || cost.MovedBytes > cost.ReservedBytes {
 			w.Failf("%d files were fetched; cost %+v", w.fetches, cost)
 		}
 	})
@@ -48,6 +49,22 @@ func TestFewPiecesTakeFewRounds(t *testing.T) {
 				w.Failf("%+v: %d files were fetched; cost %+v", c, w.fetches, cost)
 			}
 			w.checkIdle()
+		})
+	}
+}
+
+func TestLongBucketsAreSketchedOnlyWhereRoundsAreDear(t *testing.T) {
+	for delay, rounds := range map[time.Duration]int{10 * time.Microsecond: 5, time.Millisecond: 4} {
+		const perSlice = 40_000
+		w, gateway := farFromGateway(16, 4, perSlice, 0)
+		w.net.MinDelay, w.net.MaxDelay = delay, delay
+		gateway.gateway.cfg.Caches.Runs.Limit = 0
+		w.run(t, func() {
+			req := request("a", 40)
+			req.Start = perSlice / 3
+			if cost := gateway.watch(req, 3); cost.Rounds != rounds {
+				w.Failf("%v apart, the chart cost %+v", delay, cost)
+			}
 		})
 	}
 }

@@ -23,7 +23,7 @@ func (q *query) sample(ctx context.Context, plans []plan, allowed allowance) (*l
 	}
 	defer q.gw.cfg.Caches.Runs.Fetch(q.gw.peers.Idlest)
 	out := &lineBuffers{lines: make([]chart.Line, 0, len(plans)+len(q.scope.Exact))}
-	s := sampler{q: q, series: len(plans), spare: allowed.spare, memory: q.borrow}
+	s := sampler{q: q, series: len(plans), spare: allowed.spare, memory: q.borrow, sketchedBucket: q.sketchedBucket(len(plans))}
 	defer q.gw.cfg.Caches.Runs.Unpin(&s.pins)
 	defer q.matchHeld(plans)()
 	for i := range plans {
@@ -91,6 +91,8 @@ type sampler struct {
 
 	shapes []stitch.Piece // reused, like here
 	here   []bool
+
+	sketchedBucket int // see query.sketchedBucket
 }
 
 // start splits a plan into pieces, and replaces its jobs.
@@ -116,7 +118,7 @@ func (s *sampler) start(p *plan) {
 	}
 	how := stitch.Strategy{Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), Hulls: q.topo.Has(cluster.Version7)}
 	how.SpareBytes, how.StepBytes = int(s.spareOf(p)), int(p.group.roundBytes(p.SeriesPlan))/max(1, len(s.shapes))
-	how.ShortSketches = q.topo.Has(cluster.Version8)
+	how.ShortSketches = s.sketchedBucket
 	if p.splits == 1 && !p.replanned { // what a replaced job has borrowed stays to the end
 		how.Memory = s.memory
 	}

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
@@ -39,6 +41,23 @@ func (q *query) chooseSketches(groups []*groupPlan, room int64) (bytes int64) {
 		g.sketched = true
 	}
 	return points * stitch.MarginBytes
+}
+
+// sketchedBucket returns the Strategy.ShortSketches of a chart of so many series. The tails of short buckets cost no more than
+// the steps that they save. Longer ones are worth it while the nodes can find them all in the time of the round that they save.
+func (q *query) sketchedBucket(series int) int {
+	const (
+		free      = 2048
+		pointTime = 60 * time.Nanosecond // of a series' tails, for each point of a bucket
+		nodes     = 8                    // at most, that share a chart's work
+		trips     = 2                    // a round lasts as long as its slowest call
+	)
+	if !q.topo.Has(cluster.Version8) {
+		return 0
+	}
+	peers := q.gw.peers
+	each := peers.PerCore(time.Duration(series)*pointTime) / time.Duration(min(nodes, len(q.topo.Nodes)))
+	return max(free, int(trips*peers.Distance()/max(1, each)))
 }
 
 // marginPoints returns how many raw points each piece of a series may send with its sketch. One that has a single

@@ -1,7 +1,6 @@
 # shellcheck shell=bash
 # What saves a chart its rounds.
-mutant head-stays-home query/worker/describe.go 'sharing > 0 && d.cold' 'false && d.cold' ./internal/gateway -run FromDiskTakesTwoRounds
-mutant short-sketch-early gateway/sample.go 'how.ShortSketches = q.topo.Has(cluster.Version8)' 'how.ShortSketches = true' ./internal/gateway -run FewPiecesTakeFewRounds
+mutant short-sketch-early gateway/sketch.go '!q.topo.Has(cluster.Version8)' 'q.topo.Has(cluster.Version8 + 1)' ./internal/gateway -run FewPiecesTakeFewRounds
 mutant tail-without-rest sampling/stitch/tail.go 'last.Merge(rest)' '' ./internal/sampling/stitch -run ShortSketchesEqual
 mutant tail-in-doubt sampling/stitch/tail.go 'return w.Part.Err() == nil, sure' 'return w.Part.Err() == nil, len(w.picks) == 2' ./internal/sampling/stitch -run TailInDoubt
 mutant tail-drops-corners sampling/stitch/tail.go 'own.High <= min(' 'own.High <= max(' ./internal/sampling/stitch -run OuterPoints

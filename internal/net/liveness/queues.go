@@ -48,6 +48,13 @@ func (t *Table) Transit() time.Duration {
 	return t.transit.mean
 }
 
+// Distance returns the part of Transit that idle machines would take too.
+func (t *Table) Distance() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return max(0, t.transit.mean-t.delay.mean)
+}
+
 func (t *Table) queue(p *peer) time.Duration {
 	return t.coreWait(p.load) + p.load.Disk + tuning.TransitWeight*p.delay
 }

@@ -93,7 +93,6 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		core := core{turn: turn}
 		sel.Arena, sel.MaxRuns = &d.arena, runsPerRead
 		d.replicas, d.carryLate = w.cfg.Topology().Group(ask.Group).Replicas, ask.CarryLate
-		d.cold = d.spec.Method != "" && d.spec.Step == 0 && req.Scan == nil && w.cfg.Store.Cold()
 		return core.run(ctx, func() error {
 			if req.Strings != nil {
 				sel.Strings = req.Strings.After(w.rt.Now() - turn.born)
@@ -162,7 +161,6 @@ type describer struct {
 	runs      []uint32
 	travel    int
 	carryLate bool
-	cold      bool // the node is short of cache, and the request is for a chart off the grid
 	wanted    wantedHeads
 	arena     home.Arena
 	stored    storedRuns
@@ -238,7 +236,7 @@ func (d *describer) add(view *home.View) {
 	}
 	firstSegment, firstRun := len(d.segments), len(d.runs)
 	var loose []byte
-	t, v, sharing := view.T, view.V, d.sharingHead(view)
+	t, v := view.T, view.V
 	// take removes the unsealed points before limit, or up to it, and returns them.
 	take := func(limit int64, inclusive bool) ([]int64, []float64) {
 		n, found := slices.BinarySearch(t, limit)
@@ -264,9 +262,7 @@ func (d *describer) add(view *home.View) {
 		case d.req.Scan != nil && len(view.T) <= wire.MostShared && slices.Contains(d.req.Scan.Shared, view.Series):
 		case beforeRun && n <= wire.StrayPoints:
 		case d.wanted.take(view.ID, n, d.spec.Points):
-		case sharing == 0:
-		case sharing > 0 && d.cold && n <= d.travel: // or the series would be cut in two, for its runs to be read at their owner
-			d.travel -= n
+		case len(view.T) <= loneHead && d.sealedApart(view):
 		case !d.someReplicaLacks(d.runs[len(d.runs)-int(s.Runs):]):
 			s.AtHome = true
 		case !d.carryLate:
@@ -345,22 +341,14 @@ func (d *describer) someReplicaLacks(runs []uint32) bool {
 	})
 }
 
-// sharingHead is for a series with a short head, and a few runs that are all on the same nodes. It returns how many of those
-// nodes have the head too, or -1 if all do, or for any other series.
-func (d *describer) sharingHead(view *home.View) (sharing int) {
-	if len(view.T) == 0 || len(view.T) > loneHead || len(view.Runs) == 0 || len(view.Runs) > 32 || d.spec.Method == chart.M4 {
-		return -1
+// sealedApart reports whether a series' few runs are all on the same nodes, none of which has its head.
+func (d *describer) sealedApart(view *home.View) bool {
+	if len(view.Runs) == 0 || len(view.Runs) > 16 || d.spec.Method == chart.M4 {
+		return false
 	}
 	holders := view.Runs[0].File.Holders
-	for _, id := range holders {
-		if slices.Contains(d.replicas, id) {
-			sharing++
-		}
-	}
-	if sharing > 0 && sharing == len(holders) || slices.ContainsFunc(view.Runs, func(r home.Run) bool { return !slices.Equal(r.File.Holders, holders) }) {
-		return -1
-	}
-	return sharing
+	return !slices.ContainsFunc(view.Runs, func(r home.Run) bool { return !slices.Equal(r.File.Holders, holders) }) &&
+		!slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return slices.Contains(d.replicas, id) })
 }
 
 func (d *describer) file(ref *cluster.FileRef) uint32 {

@@ -48,9 +48,9 @@ type Chart struct {
 	spare   int   // the bytes that may still be spent on guesses
 	arena   pickArena
 
-	mayShorten bool // Strategy.ShortSketches
-	tailBytes  int  // the most that a tail may take; zero unless the pieces send short sketches
-	fetched    int  // how many points the last piece may send, until it is asked for them
+	sketchedBucket int // Strategy.ShortSketches
+	tailBytes      int // the most that a tail may take; zero unless the pieces send short sketches
+	fetched        int // how many points the last piece may send, until it is asked for them
 }
 
 type piece struct {
@@ -70,7 +70,7 @@ func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
 
 func (c *Chart) init(spec *Spec, pieces []Piece, how Strategy, as shape) {
 	*c = Chart{spec: spec, pieces: slices.Grow(c.pieces[:0], len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes, margins: how.Margins}
-	c.step, c.hulls, c.mayShorten = stepBytes+how.StepBytes, how.Hulls && how.Margins == 0, how.ShortSketches
+	c.step, c.hulls, c.sketchedBucket = stepBytes+how.StepBytes, how.Hulls && how.Margins == 0, how.ShortSketches
 	c.arena = pickArena{memory: how.Memory, points: spec.Points + sparePicks*len(pieces)}
 	for i, p := range pieces {
 		if p.Count > 0 {

@@ -17,8 +17,8 @@ import (
 // A last piece of few points, as a head is, sends them all in the first round. The gateway answers its questions from then on.
 
 const (
-	// Finding a tail takes about as long as picking from one bucket for each 100 of its points. So these keep it a small part.
-	mostSketchedPieces, longestSketchedBucket = 8, 2048
+	// Each piece but the last reads all points of two buckets for its tail. These keep that a small part of a chart's work.
+	mostSketchedPieces, longestSketchedBucket = 8, mostTailPoints / 4
 	// leastTailBytes is enough for a noisy signal's.
 	leastTailBytes = 384
 	// mostFetched bounds the points of a piece that sends them all.
@@ -47,14 +47,14 @@ func (p *Piece) likely() int64 { return p.Count - p.Excess }
 // chooseShortSketches sets c.tailBytes, and the Way, if the pieces are to send short sketches.
 func (c *Chart) chooseShortSketches() {
 	n, last := len(c.pieces), &c.pieces[len(c.pieces)-1]
-	if !c.mayShorten || n > mostSketchedPieces {
+	if c.sketchedBucket == 0 || n > mostSketchedPieces {
 		return
 	}
 	var points int64
 	for i := range c.pieces {
 		points += c.pieces[i].likely()
 	}
-	if points <= int64(c.spec.Points) || points/int64(c.spec.Points) > longestSketchedBucket {
+	if points <= int64(c.spec.Points) || points/int64(c.spec.Points) > int64(min(c.sketchedBucket, longestSketchedBucket)) {
 		return
 	}
 	all := c.spare + guessBytes(c.spec.Points, n)

@@ -26,7 +26,7 @@ func cutAt(t *testing.T, times []int64, values []float64, cuts []int, mix *rand.
 func sketchShort(t *testing.T, spec *Spec, all []shard, times []int64, values []float64, how Strategy) (*Chart, tally) {
 	t.Helper()
 	shards, pieces := clipShards(all, spec)
-	how.ShortSketches = true
+	how.ShortSketches = longestSketchedBucket
 	for i := range pieces {
 		if p := &pieces[i]; !p.Exact && spec.Points%2 == 0 { // an estimate, which may be far off
 			p.Excess = p.Count * int64(spec.Points%10) / 8

@@ -270,7 +270,7 @@ func FuzzMessages(f *testing.F) {
 		shards, pieces := clipShards(shards, spec)
 		how := Strategy{Way: TwoGuesses, Hulls: badRound/8%2 == 1}
 		if badRound/16%2 == 1 {
-			how.ShortSketches, how.SpareBytes, pieces = true, 4096, pieces[:2+badRound/32%5]
+			how.ShortSketches, how.SpareBytes, pieces = longestSketchedBucket, 4096, pieces[:2+badRound/32%5]
 		}
 		job := NewChart(spec, pieces, how)
 		var w Worker

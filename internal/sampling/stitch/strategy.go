@@ -19,8 +19,9 @@ type Strategy struct {
 	StepBytes  int // what it takes to name a piece's runs, in each step
 	// Hulls lets pieces of few buckets send their hulls, unless they send sketches.
 	Hulls bool
-	// ShortSketches lets a series of few pieces send those. Every worker must know them.
-	ShortSketches bool
+	// ShortSketches, if positive, lets a series of few pieces send those, unless its buckets have more points than that.
+	// Every worker must know them.
+	ShortSketches int
 	// Margins is how many raw points each piece may send with a sketch, which takes one round for three.
 	Margins int
 	// Memory, if set, returns bytes that last until the Result has been taken, and hold the picks of several pieces.
