@@ -7,8 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A sender that never reads would not hear that its connection was closed with posts unread. So an answer closes a
@@ -22,7 +20,7 @@ var (
 // hasUnread reports whether a socket has received more than the line breaks that may follow a post.
 func hasUnread(fd int) bool {
 	var next [strayBreaks + 1]byte
-	n, _, _ := unix.Recvfrom(fd, next[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
+	n := peek(fd, next[:])
 	return n > 0 && len(bytes.TrimLeft(next[:n], "\r\n")) > 0
 }
 

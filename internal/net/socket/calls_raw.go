@@ -11,6 +11,12 @@ func read(fd uintptr, p []byte) (int, error) {
 	return outcome(syscall.RawSyscall(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p))))
 }
 
+// peek returns how many bytes it has copied to p, and leaves them unread.
+func peek(fd int, p []byte) int {
+	n, _ := outcome(syscall.RawSyscall6(syscall.SYS_RECVFROM, uintptr(fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), syscall.MSG_PEEK|syscall.MSG_DONTWAIT, 0, 0))
+	return n
+}
+
 // write needs a head that is not empty.
 func write(fd uintptr, head, tail []byte) (int, error) {
 	parts := [2]syscall.Iovec{{Base: &head[0]}, {Base: unsafe.SliceData(tail)}}
