@@ -82,8 +82,9 @@ type scratch struct {
 var (
 	sourcesPool = sync.Pool{New: func() any { return new(sources) }}
 	tasksPool   = sync.Pool{New: func() any { return new([]wire.WorkTask) }}
-	// The scratch memory that was used last is the likeliest to be in a cache of the processor.
-	scratchPool = buffers.NewPool[*scratch](1, readersPerCore*runtime.GOMAXPROCS(0)*TaskBytes, keptScratchFor)
+	// The scratch memory that was used last is the likeliest to be in a cache of the processor. There is room for
+	// that of all open tasks, whose number Config.Tasks bounds.
+	scratchPool = buffers.NewPool[*scratch](1, 2*mostReadersPerCore*runtime.GOMAXPROCS(0)*TaskBytes, keptScratchFor)
 )
 
 // serveWork answers steps, on as many cores as are free.
