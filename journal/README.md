@@ -47,6 +47,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [kept-lines](kept-lines.md) | Keep the grid's lines, and borrow young runs |
 | [scans](scans.md) | Formulas, held values and bins |
 | [one-engine](one-engine.md) | Every aggregate as a fold; a fleet's median and a counter's energy |
+| [short-sketches](short-sketches.md) | Survey and walk in one round, by the hulls of a piece's last two buckets |
 | [long-plans](long-plans.md) | Bill a chart by its pieces, and let small pieces send their hulls |
 | [planning-again](planning-again.md) | A seal or a move costs a chart only the series that it overtakes |
 | [held-values](held-values.md) | A field's other kind ends its value, and a stored hold limits it |
