@@ -5,7 +5,7 @@ Status: current. It goes on from [unknown-anchor](unknown-anchor.md).
 
 [At full size](where-the-time-goes.md) the slowest dashboards took five rounds, each as slow as its slowest node: resolve, count, survey, walk, and walk again.
 We traced each round's questions on six nodes. Since four weeks share their holders, 90 days are only 4 or 5 pieces, and 30 days two. A relay of three took six rounds.
-A live hour or day took 3 to 5 wherever caches were short, as its head was then a piece apart from its runs' owner.
+A live hour or day took 3 or 4 wherever caches were short, as its head was then a piece apart from its runs' owner.
 
 The four steps depend on each other. The edges need the count. A piece's last two picks need the next piece's sums at those edges. The next piece's first picks need those two.
 A round can go only if something is guessed, or if some points move.
@@ -32,8 +32,6 @@ A round can go only if something is guessed, or if some points move.
 | An hour: before; now | 3; 2 | 14.3; 9.7 | 667; 663 | Equal within the noise, which was a fifth |
 | A day | Mostly 4; 2 | 14.0; 9.7 | 895; 888 | Likewise |
 
-The earlier figures are below five because whole sketches served those charts.
-
 **Short sketches, and their relay.** In `wholejob --size host` on a quiet machine, each query drew its design by lot, in three runs of healthy, slow and starved periods. All 1,197 checked series were exact.
 Two of the three lots had short sketches of any bucket, and differ only by chance here, which shows the noise. The wait is the gateway's up to the encoding, as a geometric mean.
 
@@ -52,11 +50,12 @@ That rule leaves wide boards of 90 days as they were on one host, and saves them
 ## Details that mattered
 
 - **A board takes the rounds of its worst series.** On a noise-free curve every point is a corner, and 7,800 floats are some 45 kB. Differences of the fourth order take about a byte each, so those series keep up.
-- **Hulls were two thirds of a tail's time,** and three fifths of a steady counter's whole chart. Passing over blocks that others surround, and the inside of straight ones, took them to 6% of the sampler.
+- **Hulls were two thirds of a tail's time,** and three fifths of a steady counter's whole chart. Passing over blocks that others surround, and the inside of straight ones, took them to 11% of the sampler.
   The pyramid's candidates would be cheaper still when warm, but take one more read for each seam.
 
 ## Wrong guesses
 
+- **That a relay of two is always best.** Whole sketches take `lttb-time` one round, and our first rule made that two. They now keep every tie, as only one of their rounds is heavy.
 - **That counts can be foreseen.** We tested the estimate on four kinds of clock, and none had an outage.
 - **That coordination was still a fifth of the CPU.** That figure is from before spans. Of a 78-day chart the gateway now has 2.8%, in which no part is over 0.7%, and the resolve 0.6%. Among short charts the gateway has 6%. We left it.
 

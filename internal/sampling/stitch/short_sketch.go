@@ -63,15 +63,17 @@ func (c *Chart) chooseShortSketches() {
 		fetched, walkers = int(min(last.Count, int64(all/4/PointBytes))), n-1
 		room -= int(last.likely()) * MarginBytes
 	}
-	rounds := walkers // of a relay
-	if slices.ContainsFunc(c.pieces, c.needsCount) && !c.firstCountsAlone() {
-		rounds++
+	// Whole sketches and hulls take one round after any count, and guesses two.
+	counts, relay := 0, walkers
+	if slices.ContainsFunc(c.pieces, c.needsCount) {
+		if counts = 1; !c.firstCountsAlone() {
+			relay++
+		}
 	}
-	// Guesses take three rounds, and whole sketches or hulls two. A relay's tails travel twice.
 	way := max(c.way, OneGuess)
 	switch whole := c.margins > 0 || c.hulls && c.hullShare(all) > 0; {
-	case rounds <= 2 || rounds == 3 && c.way == Relay && !whole:
-		way, room = Relay, room/2
+	case relay == 1 || !whole && (relay == 2 || c.way == Relay && relay <= counts+2):
+		way, room = Relay, room/2 // its tails travel twice
 	case whole:
 		return
 	}

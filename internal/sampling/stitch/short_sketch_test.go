@@ -184,3 +184,19 @@ func FuzzTail(f *testing.F) {
 		}
 	})
 }
+
+func TestShortSketchesReplaceNoQuickerWay(t *testing.T) {
+	times, values := make([]int64, 3000), make([]float64, 3000)
+	for i := range times {
+		times[i], values[i] = int64(i), float64(i)
+	}
+	spec := &Spec{Method: chart.LTTBTime, End: 3000, Points: 300}
+	for _, c := range []struct {
+		cuts            []int
+		margins, rounds int
+	}{{[]int{1500}, 200, 1}, {[]int{1000, 2000}, 0, 2}} {
+		if _, cost := sketchShort(t, spec, cutAt(t, times, values, c.cuts, nil), times, values, Strategy{Margins: c.margins}); cost.rounds != c.rounds {
+			t.Errorf("%+v: took %d rounds", c, cost.rounds)
+		}
+	}
+}
