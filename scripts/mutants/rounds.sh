@@ -21,3 +21,4 @@ mutant tick-ignores-a-queue gateway/write/travel.go ' || l.lanes[0].stands(began
 mutant sluggish-leads replication/consensus/steer.go 'heir = s.fitHeir(s.want)' '' ./internal/sim/overload -run SluggishLeader
 mutant sluggish-regains net/liveness/pulses.go ' || ps.lateness.sluggish' '' ./internal/sim/overload -run SluggishLeader
 mutant all-sluggish net/liveness/sluggish.go '+2*others[len(others)/2]' '' ./internal/sim/overload -run AllSluggish
+mutant cut-for-each-gateway gateway/write/trip.go 'ofTick(parcels))' 'uncovered(parcels))' ./internal/sim/overload -run ShareOneCut

@@ -165,3 +165,18 @@ func uncovered(parcels []*parcel) (positions []cluster.Position) {
 	}
 	return positions
 }
+
+// ofTick is uncovered, but goes as far as the leaders had got. The first cover of a tick then leaves nothing for the others,
+// which would cost the control group another entry.
+func ofTick(parcels []*parcel) (positions []cluster.Position) {
+	for _, p := range parcels {
+		switch r := p.receipt; {
+		case r == nil || p.covered:
+		case r.Latest != nil && r.Position.Index >= p.Header.Sent: // see checkShown
+			positions = append(positions, *r.Latest)
+		default:
+			positions = append(positions, r.Position)
+		}
+	}
+	return positions
+}

@@ -159,7 +159,7 @@ func (c *Client) finish(ctx context.Context, parcels []*parcel, onTick bool) {
 		return true
 	})
 	if onTick {
-		c.cfg.Control.CoverTick(ctx, uncovered(parcels))
+		c.cfg.Control.CoverTick(ctx, ofTick(parcels))
 	}
 	c.confirm(ctx, parcels)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -98,6 +99,22 @@ func TestTheTickIsLongestWhileMostPostsAreBatches(t *testing.T) {
 			r.Must(r.wantTick(control.LongestTick))
 			r.offer(4*time.Second, r.batches(30), r.livePosts(100))
 			r.Must(r.wantTick(control.ShortestTick))
+		})
+	})
+}
+
+func TestTheGatewaysOfATickShareOneCut(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 4, 2, func(r *rig) {
+			const lasting = time.Second
+			r.offer(2*time.Second, r.livePosts(4000))
+			n := r.running[r.Machines[r.topology.Control.Replicas[0]-1].Process]
+			before := n.Host.Status(cluster.ControlGroup).Commit
+			r.offer(lasting, r.livePosts(4000))
+			if cuts, ticks := n.Host.Status(cluster.ControlGroup).Commit-before, uint64(lasting/n.Control.Tick()); cuts > ticks*5/4 {
+				r.World.Failf("%d ticks had %d cuts", ticks, cuts)
+			}
 		})
 	})
 }

@@ -69,10 +69,21 @@ func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []b
 		return sched.Each(s.Runtime, len(small), len(small), func(i int) error { return s.writeAlone(ctx, small[i]) })
 	})
 	for i := range all {
+		s.noteLatest(&all[i])
 		reply = AppendReceipt(reply, all[i].receipt)
 	}
 	buffers.Put(request)
 	return reply, nil
+}
+
+func (s *Service) noteLatest(d *delivery) {
+	r, err := s.leader(d.Header.Group)
+	if err != nil || d.receipt == nil || d.Header.TravelNanos == 0 {
+		return
+	}
+	if latest := r.positionSince(d.receipt.Position.Index); latest.Index > d.receipt.Position.Index {
+		d.receipt.Latest = &latest
+	}
 }
 
 // isPausing reports whether a group's next entry would wait for a walk through all its series.

@@ -76,6 +76,8 @@ type WriteReceipt struct {
 	Position cluster.Position // for a cut to cover
 	Moved    bool             // the group has split and stored nothing; once a cut covers Position, the part must be halved
 	Replayed []uint32         // see state.Receipt
+	// Latest, if set, is a later position. A cut that covers it serves the other gateways of the same tick too.
+	Latest *cluster.Position
 }
 
 type clockReply struct{ UnixNanos int64 }

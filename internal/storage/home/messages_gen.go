@@ -391,8 +391,8 @@ func (z *WriteHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReceipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Outcome")
@@ -407,6 +407,15 @@ func (z *WriteReceipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replayed)))
 	for za0001 := range z.Replayed {
 		o = msgp.AppendUint32(o, z.Replayed[za0001])
+	}
+	if z.Latest == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Latest.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Latest")
+			return
+		}
 	}
 	return
 }
@@ -465,6 +474,25 @@ func (z *WriteReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Latest = nil
+		} else {
+			if z.Latest == nil {
+				z.Latest = new(cluster.Position)
+			}
+			bts, err = z.Latest.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Latest")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -480,6 +508,11 @@ func (z *WriteReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReceipt) Msgsize() (s int) {
 	s = 1 + z.Outcome.Msgsize() + z.Position.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Replayed) * (msgp.Uint32Size))
+	if z.Latest == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Latest.Msgsize()
+	}
 	return
 }
 
