@@ -22,3 +22,4 @@ mutant sluggish-leads replication/consensus/steer.go 'heir = s.fitHeir(s.want)' 
 mutant sluggish-regains net/liveness/pulses.go ' || ps.lateness.sluggish' '' ./internal/sim/overload -run SluggishLeader
 mutant all-sluggish net/liveness/sluggish.go '+2*others[len(others)/2]' '' ./internal/sim/overload -run AllSluggish
 mutant cut-for-each-gateway gateway/write/trip.go 'ofTick(parcels))' 'uncovered(parcels))' ./internal/sim/overload -run ShareOneCut
+mutant sync-for-each-leader storage/home/bundle_count.go 's.Host.BeginTick(wait)' '' ./internal/sim/overload -run ShareOneSync

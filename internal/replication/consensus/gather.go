@@ -61,7 +61,7 @@ func (h *Host) endGathering(g *gathering) {
 	all.list = slices.DeleteFunc(all.list, func(other *gathering) bool { return other == g })
 	all.mu.Unlock()
 	if h.prompt == nil || !h.prompt() {
-		h.writer.holdUntil.Store(int64(h.rt.Now() + gatherSpread))
+		h.writer.holdAll(h.rt.Now() + gatherSpread)
 	}
 	for _, r := range g.replicas {
 		r.do(func() {

@@ -202,7 +202,7 @@ func Open(cfg Config) (*Host, error) {
 		h.wake.Notify()
 	}
 	h.peers.Attach(liveness.Replicas{Ctx: h.ctx, Go: h.spawn, Wake: h.wake.Notify, Complain: h.complain, GiveWay: h.giveWay})
-	h.writer.queued, h.writer.queuedAt = sched.NewSignal(), never
+	h.writer.queued, h.writer.released, h.writer.queuedAt = sched.NewSignal(), sched.NewSignal(), never
 	h.spawn(h.drain)
 	h.net.Receive(quickLane, h.receive)
 	h.net.Receive(bulkLane, h.receive)

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -15,12 +14,12 @@ import (
 // share the next.
 type writer struct {
 	writing activity
-	// holdUntil is a time.Duration before which no write begins, as more updates are on their way.
-	holdUntil atomic.Int64
 
 	mu       locks.Mutex[writer]
 	queue    []write
 	queued   sched.Signal
+	hold     hold
+	released sched.Signal // from that
 	busy     bool // in a write, since began
 	began    time.Duration
 	took     time.Duration // by the last write
@@ -42,6 +41,9 @@ func (h *Host) enqueue(update raftlog.Update, done func()) {
 	defer w.mu.Unlock()
 	if len(update.Entries) > 0 {
 		w.queuedAt = min(w.queuedAt, h.rt.Now())
+		if w.hold.note(update.Group) {
+			w.released.Notify()
+		}
 	}
 	w.queue = append(w.queue, write{update, done})
 	w.queued.Notify()
@@ -60,9 +62,7 @@ func (h *Host) store(update raftlog.Update) error {
 func (h *Host) drain() {
 	w := &h.writer
 	for h.wait(h.ctx, w.queued) == nil && h.ctx.Err() == nil {
-		if hold := time.Duration(w.holdUntil.Load()) - h.rt.Now(); hold > 0 {
-			_ = sched.Sleep(h.ctx, h.rt, hold)
-		}
+		h.awaitHold()
 		w.mu.Lock()
 		batch, trim := w.queue, w.mayTrim && !h.trimming.Load()
 		w.queue, w.mayTrim = nil, w.mayTrim && !trim

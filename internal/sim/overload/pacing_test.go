@@ -119,6 +119,25 @@ func TestTheGatewaysOfATickShareOneCut(t *testing.T) {
 	})
 }
 
+func TestTheGroupsOfATickShareOneSync(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 4, 4, func(r *rig) {
+			const lasting = time.Second
+			r.offer(2*time.Second, r.livePosts(6000))
+			posts, syncs := r.livePosts(6000), 0
+			for _, m := range r.Machines {
+				m.Disk.MaxSync, m.Disk.OnSync = 400*time.Microsecond, func(string) { syncs++ }
+			}
+			r.offer(lasting, posts)
+			rounds := len(r.Machines) * int(lasting/r.running[r.Machines[0].Process].Control.Tick())
+			if syncs > rounds*5/2 {
+				r.World.Failf("nodes took %d syncs for %d ticks, and posts waited %v", syncs, rounds, outcomes(posts.answered).median())
+			}
+		})
+	})
+}
+
 // turbines is a fleet whose posts have 200 points that it has kept for a second.
 func (r *rig) turbines(rate float64) *stream {
 	device, fields := 0, "v=1"

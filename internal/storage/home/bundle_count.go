@@ -13,8 +13,8 @@ type bundleCount struct {
 	expected, come int
 }
 
-// add counts a bundle that may wait until some moment, and reports whether no more are expected.
-func (c *bundleCount) add(due, every time.Duration) (all bool) {
+// add counts a bundle that may wait until some moment, and reports whether it is the first, and whether no more are expected.
+func (c *bundleCount) add(due, every time.Duration) (first, all bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if passed := due - c.due; passed > every/2 {
@@ -24,7 +24,7 @@ func (c *bundleCount) add(due, every time.Duration) (all bool) {
 		}
 	}
 	c.come++
-	return c.come >= c.expected
+	return c.come == 1, c.come >= c.expected
 }
 
 // countBundle is for any part of a bundle, once all have been offered to their groups.
@@ -33,7 +33,14 @@ func (s *Service) countBundle(d *delivery) {
 		return
 	}
 	wait := d.replica.gatherTime(&d.Header)
-	if wait > 0 && s.bundles.add(s.Runtime.Now()+wait, time.Duration(d.Header.TickNanos)) {
+	if wait == 0 {
+		return
+	}
+	first, all := s.bundles.add(s.Runtime.Now()+wait, time.Duration(d.Header.TickNanos))
+	if first {
+		s.Host.BeginTick(wait)
+	}
+	if all {
 		s.Host.EndGathering(wait)
 	}
 }

@@ -15,7 +15,7 @@ func TestALeaderWaitsForAsManyBundlesAsOnTheTickBefore(t *testing.T) {
 		bundles := rng.IntN(5)
 		for come := 1; come <= bundles; come++ {
 			due := time.Duration(tick)*every + time.Duration(rng.Int64N(int64(clockError)))
-			if all := c.add(due, every); all != (come >= before) {
+			if first, all := c.add(due, every); first != (come == 1) || all != (come >= before) {
 				t.Fatalf("bundle %d of tick %d, after a tick of %d: got %v", come, tick, before, all)
 			}
 		}
