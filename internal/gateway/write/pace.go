@@ -122,13 +122,13 @@ func travelFor(from *platform, every time.Duration) time.Duration {
 // stepFor returns a Trip's Step. It needs l.mu.
 //
 // A round of the logs costs as much as some ten thousand points. So hurried posts share rounds too, if the cores have enough
-// other work for that long. A burst of live posts does not: the line lets in only a few steps' worth, so the cores would idle.
+// other work for that long. A burst of live posts takes short steps: the line holds back the rest, so the cores would idle.
 func (l *Line) stepFor(from *platform, posts []*Post, every, now time.Duration) (step time.Duration) {
 	if from.ticks {
 		return min(every, longestStep)
 	}
 	if l.isPressed(now) && now-l.pacer.pressedAt < standTime && slices.ContainsFunc(posts, func(p *Post) bool { return p.live && p.Unhurried }) {
-		return 0
+		return shortestStep
 	}
 	work := time.Duration(l.lanes[0].awayWork) * pointCost / time.Duration(l.cores)
 	for next := shortestStep; next <= min(work, longestStep); next *= 2 {

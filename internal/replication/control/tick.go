@@ -18,8 +18,8 @@ const (
 	// While a node serves queries, which even half-busy cores slow down, its use counts so many times.
 	queriedWeight = 2
 	// A round costs a node about ownRoundCost, and peerRoundCost for each other. Even a busy one affords roundsShare of its cores.
-	ownRoundCost, peerRoundCost = time.Millisecond, time.Millisecond / 2
-	roundsShare                 = 1.0 / 16
+	ownRoundCost, peerRoundCost = 2 * time.Millisecond, time.Millisecond
+	roundsShare                 = 1.0 / 8
 	// useSpan is how long the use of the cores is watched for each decision.
 	useSpan = 200 * time.Millisecond
 	// needLife is how long a need counts. A node with writes repeats it with each cover.
