@@ -148,8 +148,8 @@ func TestWorkThatIsQueuedAtAStarvedNodeIsRepeated(t *testing.T) {
 
 func TestHedgesAddLittleWorkWhereAllAreBusy(t *testing.T) {
 	t.Parallel()
-	calm, busy := (&uneven{seed: 1, load: 0.1, boards: 500}).run(t), (&uneven{seed: 1, load: 0.9, boards: 500}).run(t)
-	if t.Logf("%v of CPU time in a calm, and %v with %d hedges", calm.busy, busy.busy, busy.hedges); busy.busy > calm.busy*105/100 {
+	calm, busy := (&uneven{seed: 1, load: 0.1, boards: 500}).run(t), (&uneven{seed: 1, load: 1, boards: 500}).run(t)
+	if t.Logf("%v of CPU time in a calm, and %v with %d hedges", calm.busy, busy.busy, busy.hedges); busy.busy > calm.busy*102/100 {
 		t.Fail()
 	}
 }

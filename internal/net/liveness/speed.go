@@ -3,9 +3,6 @@ package liveness
 import (
 	"cmp"
 	"time"
-
-	"github.com/shardline/shardline/internal/base/tuning"
-	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 const (
@@ -40,14 +37,3 @@ func (t *Table) speed(load Load) Speed {
 func (t *Table) coreWait(load Load) time.Duration {
 	return load.Work / time.Duration(t.speed(load).Cores)
 }
-
-// Late notes that a call to a node is overdue by so much. New work is expected to wait as long, whatever the node
-// says: its reports are as late as its answers, and leave out a replica that is behind. That fades as a backlog does.
-func (t *Table) Late(id cluster.NodeID, by time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	p, now := t.peer(id), t.rt.Now()
-	p.late, p.lateAt = max(p.lateness(now), min(by, tuning.ReportLife)), now
-}
-
-func (p *peer) lateness(now time.Duration) time.Duration { return max(0, p.late-(now-p.lateAt)/2) }

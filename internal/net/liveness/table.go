@@ -107,8 +107,6 @@ type peer struct {
 	distance time.Duration // about the least that a call spends on its way there and back
 	delay    time.Duration // how much longer than that its latest answer was
 	holdUp   holdUp
-
-	late, lateAt time.Duration // see Table.Late
 }
 
 // stranger reports whether the node has been silent for so long that its connection may have been closed.
@@ -229,7 +227,7 @@ func (t *Table) wait(p *peer, now time.Duration) time.Duration {
 	if age := now - p.reported; age <= tuning.ReportLife {
 		queue = max(0, t.coreWait(p.load)-age/2) + p.load.Disk // it is worked off, while others add to it
 	}
-	return own + max(queue, p.lateness(now))
+	return own + queue
 }
 
 // Rank returns the nodes with the healthiest first, and otherwise in their order.

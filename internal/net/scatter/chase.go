@@ -29,12 +29,13 @@ func (r *round) chase(now time.Duration) {
 		r.s.observer.Queued(0) // however long its step takes, it does not hang
 	}
 	lag, crowded := d.Peers.Lag(), r.s.observer.Crowded()
+	excused := lag + 4*d.Peers.Backlog() // where all have queues, repeated work lengthens them more than it saves
 	var patience time.Duration
 	if r.s.Patience != nil {
 		patience = r.s.Patience()
 	}
 	for _, c := range r.open { // hedges are appended, and wait for the next look
-		age, late := now-c.sent, c.late+lag
+		age, late := now-c.sent, c.late+excused
 		if c.reads && r.s.view(c.node).Cold { // another copy would come from disk, which matters once disks have queues
 			late += min(tuning.CacheCost, 8*d.Peers.DiskBacklog())
 		}
@@ -102,14 +103,8 @@ func (r *round) hedge(c *call, age, late time.Duration) {
 	s, idler := r.s, reach{worst: liveness.Healthy, wait: age / 4}
 	s.Refresh()
 	tasks := slices.DeleteFunc(slices.Clone(c.tasks), r.isDone)
-	movable := func(i int32) bool { return s.reaches(&r.tasks[i], idler) }
-	if !slices.ContainsFunc(tasks, movable) {
-		return
-	}
-	if !s.Far && !s.Matching {
-		s.d.Peers.Late(c.node, age-late/2)
-	}
-	if slices.ContainsFunc(tasks, func(i int32) bool { return !movable(i) }) || !s.d.takeHedge(c.work, float64(age)/float64(late)) {
+	bound := func(i int32) bool { return !s.reaches(&r.tasks[i], idler) }
+	if len(tasks) == 0 || slices.ContainsFunc(tasks, bound) || !s.d.takeHedge(c.work, float64(age)/float64(late)) {
 		return
 	}
 	c.hedged, idler.wait = true, math.MaxInt64
