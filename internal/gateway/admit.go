@@ -20,7 +20,7 @@ const usualRounds = 4
 
 func (q *query) asking() limiter.Request {
 	q.cost.Transit = usualRounds * q.gw.peers.Transit()
-	return limiter.Request{Client: q.client, Cost: q.cost, Began: q.began, Timeout: q.timeout()}
+	return limiter.Request{Client: q.client, Cost: q.cost, Kind: q.kind, Began: q.began, Timeout: q.timeout()}
 }
 
 // headStart is added to a query's age on the cores and disks. A modest client goes before a flood there too.

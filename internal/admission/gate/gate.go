@@ -31,6 +31,7 @@ type Gate struct {
 	free      int64
 	flows     map[admission.Flow]*flow
 	addresses admission.Addresses[int64] // what each holds
+	longs     admission.Addresses[int64] // the same, in all long classes together
 	waiting   []*flow                    // those with waiters
 	waiters   int
 	classes   [admission.Classes]share
@@ -48,6 +49,7 @@ type flow struct {
 	key     admission.Flow
 	held    int64
 	address *admission.Shared[int64]
+	long    *admission.Shared[int64] // if its class is
 	waiters []*waiter // oldest first
 }
 
@@ -59,7 +61,10 @@ type waiter struct {
 
 // New returns a Gate with all of its capacity free.
 func New(rt sched.Runtime, capacity int64) *Gate {
-	return &Gate{rt: rt, capacity: capacity, free: capacity, flows: map[admission.Flow]*flow{}, addresses: admission.Addresses[int64]{}}
+	return &Gate{
+		rt: rt, capacity: capacity, free: capacity, flows: map[admission.Flow]*flow{},
+		addresses: admission.Addresses[int64]{}, longs: admission.Addresses[int64]{},
+	}
 }
 
 // Acquire waits for size, for a query that began at born. It fails only when ctx ends. A query that
@@ -102,6 +107,9 @@ func (g *Gate) join(key admission.Flow, born time.Duration, size int64) (*flow, 
 	f, now := g.flows[key], g.rt.Now()
 	if f == nil {
 		f = &flow{key: key, address: g.addresses.Join(key)}
+		if f.isLong() {
+			f.long = g.longs.Join(admission.Flow{Client: key.Client})
+		}
 		g.flows[key] = f
 	}
 	g.shareOf(f).askers++
@@ -150,8 +158,8 @@ func (g *Gate) Release(key admission.Flow, size int64) {
 func (g *Gate) take(f *flow, size int64, now time.Duration) {
 	s := g.shareOf(f)
 	g.account(now)
-	f.held, s.held, g.free = f.held+size, s.held+size, g.free-size
-	f.address.Amount += size
+	s.held, g.free = s.held+size, g.free-size
+	f.hold(size)
 	if g.free >= 0 {
 		g.filledAt = now
 	}
@@ -161,11 +169,14 @@ func (g *Gate) giveBack(f *flow, size int64) {
 	s := g.shareOf(f)
 	g.account(g.rt.Now())
 	s.held, s.askers = s.held-size, s.askers-1
-	f.held, g.free = f.held-size, g.free+size
-	f.address.Amount -= size
+	g.free += size
+	f.hold(-size)
 	if f.held == 0 && len(f.waiters) == 0 {
 		delete(g.flows, f.key)
 		g.addresses.Leave(f.address)
+		if f.long != nil {
+			g.longs.Leave(f.long)
+		}
 	}
 	g.grant()
 }
@@ -177,6 +188,13 @@ func (g *Gate) Resize(capacity int64) {
 	g.account(g.rt.Now())
 	g.capacity, g.free = capacity, g.free+capacity-g.capacity
 	g.grant()
+}
+
+func (f *flow) hold(size int64) {
+	f.held, f.address.Amount = f.held+size, f.address.Amount+size
+	if f.long != nil {
+		f.long.Amount += size
+	}
 }
 
 func (g *Gate) regrant() {
@@ -216,7 +234,11 @@ func (g *Gate) noteWait(wait time.Duration) { g.wait.Add((int64(wait) - g.wait.L
 func (g *Gate) next(now time.Duration) (next *flow) {
 	var firsts [admission.Classes]*flow
 	jammed := g.jammed(now)
+	contested := jammed && slices.ContainsFunc(g.waiting, func(f *flow) bool { return f.isLong() && !g.hasHalf(f) })
 	for _, f := range g.waiting {
+		if contested && g.hasHalf(f) {
+			continue
+		}
 		if f.isLong() && !jammed {
 			if first := &firsts[admission.Long]; *first == nil || f.born() < (*first).born() {
 				*first = f
@@ -281,5 +303,5 @@ func (g *Gate) State() (held int64, waiters int) {
 func (g *Gate) Idle() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.flows)+len(g.addresses) == 0 && g.free == g.capacity
+	return len(g.flows)+len(g.addresses)+len(g.longs) == 0 && g.free == g.capacity
 }

@@ -29,3 +29,7 @@ func (g *Gate) noteJam(f *flow, w *waiter, now time.Duration) {
 		g.jamEnds = now + tuning.Calm
 	}
 }
+
+// hasHalf reports whether the long queries of a flow's address hold half of the gate. In a jam, others' then go first.
+// A flood may lie in several classes, and would otherwise get the share of each.
+func (g *Gate) hasHalf(f *flow) bool { return f.long != nil && 2*f.long.Amount >= g.capacity }

@@ -30,6 +30,7 @@ const look = 50 * time.Millisecond
 type Request struct {
 	Client  string
 	Cost    admission.Cost
+	Kind    uint64        // if not zero, the same for requests that probably cost the same
 	Began   time.Duration // on the Limiter's clock
 	Timeout time.Duration
 	// Patient requests are never refused, as they have begun to answer.
@@ -135,6 +136,7 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.rt.Now()
+	l.reprice(p, now)
 	l.demand.add(p.req.Client, p.req.Cost.Work(), now)
 	p.modesty = l.demand.modesty(p.req.Client, p.req.Cost.Work(), now)
 	deadline := p.deadline(now)

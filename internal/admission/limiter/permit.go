@@ -28,6 +28,8 @@ type Permit struct {
 	movedAt  time.Duration // see Moves
 	bytes    int64
 	waited   time.Duration // see Queued
+
+	surcharge surcharge
 }
 
 // Class returns the class that the request runs in.
@@ -54,6 +56,7 @@ func (p *Permit) setRunning(running bool) {
 	} else {
 		c.running.Remove(p.place)
 		p.place, n = nil, -1
+		p.surcharge.end()
 	}
 	work := time.Duration(n) * p.req.Cost.Weight()
 	p.l.running, p.line.work = p.l.running+n, p.line.work+work
