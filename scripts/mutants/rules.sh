@@ -45,7 +45,7 @@ mutant rules-sent storage/state/write.go 's.noteSentWrite(w.By)' '' ./internal/s
 mutant rules-reclaim rules/sent.go 'Reclaims: true' 'Reclaims: false' ./internal/sim/promises -run TestStatisticsThatOthersSentHoldUpNoOtherRule
 mutant rules-check-sent storage/state/watch_sent.go 's.checkSent(r, spans)' '' ./internal/sim/promises -run TestASentStatisticThatEquals
 mutant rules-announce rules/sent.go 'len(outputs) == 0 ||' 'true ||' ./internal/sim/promises -run TestAStatisticThatIsSentJustAfter
-mutant rules-renamed storage/leaders/rename.go '!slices.Equal(sources, renamed(lineage.Sources(old.Series), selectors, renaming))' 'renamed(lineage.Sources(old.Series), selectors, renaming) == nil && len(lineage.Sources(old.Series)) == 0' ./internal/e2e -run RenamedWithoutTheirPoints
+mutant rules-renamed storage/leaders/rename.go '!slices.Equal(sources, renamed(lineage.Sources(old.Series), selectors, renaming))' 'len(selectors) >= 0 && len(lineage.Sources(old.Series)) == 0' ./internal/e2e -run RenamedWithoutTheirPoints
 mutant rules-chain-device storage/state/watch_hold.go ', w.wait.from(r.device.key))' ')' "${chain[@]}"
 mutant rules-chain-further storage/state/watch_hold.go 'from = w.startOf(earlier)' '_ = earlier' ./internal/sim/promises -run TestAChainOfThreeWaits
 mutant rules-restored-silence rules/silence.go 'len(backed) == 0' 'true' ./internal/sim/promises -run TestARestoredSilenceOutlasts
