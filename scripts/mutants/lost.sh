@@ -16,3 +16,5 @@ mutant lost-renaming storage/home/expire.go 'return len(t.Renames) > 0' 'return 
 mutant lost-ends-stored storage/state/spared_kept_time.go 's.awaitReturn(last)' '_ = last' ./internal/storage/state -run InTheKeptTimeEndAStored
 mutant lost-keeps-written storage/state/spared.go 's.noteStoredAgain(r, found.Value)' '' ./internal/storage/state -run LeavesAWrittenMarker
 mutant lost-deleted storage/state/deleteplan.go 'rd.choosingLost = true' '' ./internal/storage/state -run OnlyLostPointsInItsRange
+mutant lost-ends-scanned query/scan/holds.go 'all[input].hasEnds' 'false' ./internal/sim/promises -run TestEachStretchOfLostPoints
+mutant lost-unspared storage/state/lost_unrecorded.go 'run.Unspared &&' 'false &&' ./internal/storage/state -run TheirTraceHasGone
