@@ -200,3 +200,34 @@ func TestShortSketchesReplaceNoQuickerWay(t *testing.T) {
 		}
 	}
 }
+
+// The huge values of a bucket cancel each other, or those of the later pieces. A pick is then wrong unless it is in doubt.
+func TestATailInDoubtSaysSo(t *testing.T) {
+	const n = 12 // in each of two buckets, the rest of the second, and the next
+	w, wrong := &Worker{spec: &Spec{Method: chart.LTTB, End: 1000}}, 0
+	for seed := range uint64(1000) {
+		rng := rand.New(rand.NewPCG(seed, 7))
+		times, values := cancelling(rng)
+		anchor := sample.Point{T: -1, V: values[4*n]}
+		var rest, next, last sample.Rounded
+		rest.Reset().AddPoints(times[2*n:3*n], values[2*n:3*n])
+		next.Reset().AddPoints(times[3*n:4*n], values[3*n:4*n])
+		last.Reset().AddPoints(times[n:3*n], values[n:3*n])
+		w.Part.Reset(nil, times[:2*n], values[:2*n], 0, 2*n)
+		want, _ := w.Part.WalkRounded(nil, []int{0, n}, anchor, &last)
+		want, _ = w.Part.WalkRounded(want, []int{n, 2 * n}, want[0], &next)
+
+		rest.Shorten()
+		next.Shorten()
+		ok, sure := w.walkTail(w.appendTail(nil, [3]int{0, n, 2 * n}), anchor, &rest, &next)
+		if !ok || sure && !slices.Equal(w.picks, want) {
+			t.Fatalf("seed %d: got %v, want %v", seed, w.picks, want)
+		}
+		if w.picks[0] != want[0] {
+			wrong++
+		}
+	}
+	if wrong == 0 {
+		t.Error("no shortened sum changed a pick")
+	}
+}
