@@ -9,7 +9,7 @@ mutant no-lookup-detour storage/holder/probe.go 's.Detour != nil' 'false' ./inte
 mutant lone-complaint net/liveness/unfit.go ' && c.from != from' '' ./internal/net/liveness -run TwoPeersComplain
 mutant busy-is-unfit net/liveness/unfit.go 'if c.busy(now, cpu, cores) {' 'if false {' ./internal/net/liveness -run TwoPeersComplain
 mutant half-cut-leads net/liveness/halfcut.go 'if is && !c.is.Load() {' 'if false {' ./internal/sim/overload -run GivesWayUntilThatIsMended
-mutant half-cut-leads-again net/liveness/pulses.go 'if m.HalfCut {' 'if false {' ./internal/sim/overload -run GivesWayUntilThatIsMended
+mutant half-cut-leads-again net/liveness/pulses.go 'if m.NoLead {' 'if false {' ./internal/sim/overload -run GivesWayUntilThatIsMended
 mutant slow-disk-leads replication/consensus/steer.go 'heir == 0 && quicker != 0' 'false && quicker != 0' ./internal/sim/overload -run OnASlowDisk
 mutant slow-disk-regains replication/consensus/steer.go '(leaving || !f.slower)' 'true' ./internal/sim/overload -run OnASlowDisk
 mutant silence-refuses storage/home/overtaken.go 'errors.Is(err, errUnanswered)' 'false' ./internal/sim/promises -run UnansweredQuestion
