@@ -102,6 +102,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [posts](posts.md) | Small buffered writes share a tick of one clock |
 | [pacing](pacing.md) | The tick is as short as the busiest node has cores for |
 | [tick-for-batches](tick-for-batches.md) | The tick stays long while most posts are batches |
+| [short-tick-beside-queries](short-tick-beside-queries.md) | A busy cluster keeps a tick of 24 ms, with one sync and one cut for each |
 | [one-loop](one-loop.md) | One loop for a node's rounds would still cost 5 to 9 ms a round. Not built |
 | [reused-segments](reused-segments.md) | The log writes over its old segments, with a key in each checksum |
 | [checkpoints-after-seals](checkpoints-after-seals.md) | Heads count eight times, so a checkpoint follows a seal |

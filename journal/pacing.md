@@ -1,6 +1,6 @@
 # Pacing the tick
 
-**Stands.** It replaces the fixed tick of [posts.md](posts.md).
+**Stands.** It replaces the fixed tick of [posts.md](posts.md). A busy cluster now [keeps a shorter tick](short-tick-beside-queries.md), and the shortest is 12 ms.
 
 ## The problem
 
