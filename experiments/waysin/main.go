@@ -41,6 +41,7 @@ var (
 	warmUp   = flag.Duration("warm-up", 10*time.Second, "time before measuring")
 	duration = flag.Duration("duration", 30*time.Second, "time to measure")
 	steady   = flag.Bool("steady", false, "seal at the end of the warm-up, so that the last seal has no point that defined its series")
+	seals    = flag.Duration("reseal", 0, "also seal so often while measuring")
 	even     = flag.Bool("even", false, "have no quarter of the senders be due at the same moment")
 	pause    = flag.Duration("pause", 0, "stop all nodes for so long after the warm-up")
 )
@@ -96,6 +97,12 @@ func run(ctx context.Context) error {
 		time.Sleep(*pause)
 		c.signal(syscall.SIGCONT)
 	}
+	for next := from; *seals > 0 && next.Add(*seals).Compare(until) <= 0; next = next.Add(*seals) {
+		time.Sleep(time.Until(next))
+		if err := c.seal(ctx); err != nil {
+			return err
+		}
+	}
 	all.Wait()
 	late.all.Wait()
 	unsealed := c.cpu() - before
@@ -118,9 +125,10 @@ func report(senders []*sender, unsealed, cpu time.Duration, resumed time.Time) {
 		behind = max(behind, s.behindAt.Sub(resumed))
 	}
 	slices.Sort(waits)
-	fmt.Printf("%s of %d points: %.3f million points a CPU-second, %d ns a point (%d before the last seal); p50 %.1f ms, p99 %.1f ms; %d tries failed; %.0f stored a second\n",
+	fmt.Printf("%s of %d points: %.3f million points a CPU-second, %d ns a point (%d before the last seal); p50 %.1f ms, p99 %.1f ms, longest %.1f ms; %d tries failed; %.0f stored a second\n",
 		*format, points/len(waits), float64(points)/cpu.Seconds()/1e6, int(cpu)/points, int(unsealed)/points,
-		waits[len(waits)/2].Seconds()*1e3, waits[len(waits)*99/100].Seconds()*1e3, failures, float64(len(waits))/duration.Seconds())
+		waits[len(waits)/2].Seconds()*1e3, waits[len(waits)*99/100].Seconds()*1e3, waits[len(waits)-1].Seconds()*1e3,
+		failures, float64(len(waits))/duration.Seconds())
 	if *pause > 0 {
 		fmt.Printf("a sender was last behind %.1f s after the pause\n", behind.Seconds())
 	}

@@ -81,6 +81,21 @@ func TestRoundTrip(t *testing.T) {
 	}
 }
 
+func TestOnlyTheSameLabelsAreTakenForTheLastRows(t *testing.T) {
+	device := []byte("a\xffb\xffc\xffd\xff")
+	for labels, want := range map[string]bool{
+		"a b c d": true, "a b": false, "a b c d e f": false, "c d a b": false, "a b c e": false, "a b\xffc\xffd": false, "a b c ": false,
+	} {
+		var raw []series.RawLabel
+		for pair := range slices.Chunk(bytes.Split([]byte(labels), []byte(" ")), 2) {
+			raw = append(raw, series.RawLabel{Name: pair[0], Value: pair[1]})
+		}
+		if areOf(raw, device) != want {
+			t.Errorf("%q: want %v", labels, want)
+		}
+	}
+}
+
 func TestEveryCutIsAnError(t *testing.T) {
 	data := encode(t, Header{}, exampleLines(2, 3))
 	for n := range data {

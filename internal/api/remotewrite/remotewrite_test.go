@@ -115,7 +115,7 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzRememberedLabelsChangeNothing(f *testing.F) {
-	for version, message := range messages(f, slices.Repeat([]string{"__name__=a id=1", "__name__=b id=1", "__name__=a id=2", "__name__=b id=2", "__name__=a"}, 3)...) {
+	for version, message := range messages(f, slices.Repeat([]string{"__name__=a id=1", "__name__=b id=1", "__name__=a id=2", "__name__=b id=2", "__name__=a", "__name__=a id=1", "__name__=a id=1 z=3"}, 3)...) {
 		f.Add(version == V2, message)
 	}
 	scope := func(device []byte) series.Names {

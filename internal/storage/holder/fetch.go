@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission/burst"
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -240,7 +241,7 @@ func (s *Store) serveChunk(ctx context.Context, _ cluster.NodeID, data []byte) (
 	sound := c != nil && !c.damaged
 	s.mu.Unlock()
 	if offered != nil {
-		return slices.Clone(offered[req.Offset:][:req.Bytes]), nil
+		return append(buffers.Get(int(req.Bytes))[:0], offered[req.Offset:][:req.Bytes]...), nil // the reply is recycled
 	}
 	if !sound {
 		return nil, errNoCopy(req.ID)

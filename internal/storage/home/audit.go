@@ -38,10 +38,10 @@ func (r *replica) audit(ctx context.Context) error {
 	return err
 }
 
-// hash runs on every replica.
+// hash runs on every replica. It waits for no turn, since the group saves whatever it changes meanwhile.
 func (r *replica) hash(ctx context.Context) error {
 	for more := true; more && ctx.Err() == nil; {
-		r.svc.Turns.Chore(func() { more = r.state.Hash() })
+		more = r.state.Hash()
 	}
 	return ctx.Err()
 }

@@ -16,6 +16,7 @@ import (
 type script struct{ *State }
 
 func (s script) apply(e Entry, rest []byte) *Result {
+	defer mustStayFrozen(s.State)()
 	return s.Apply(s.Stats().Applied+1, 1, Encode(e, rest)).(*Result)
 }
 

@@ -12,8 +12,8 @@ import (
 // frozen is the state as of one index, which is encoded in steps while later entries are applied. Encoding a large
 // group takes a tenth of a second or more, and its writes and readers would otherwise wait for that.
 //
-// An entry that changes some devices first saves those of their series that have yet to be encoded. One that may change
-// any series first encodes all that are left.
+// An entry that changes a few series first saves those that have yet to be encoded. One that may change any first encodes
+// all that are left.
 type frozen struct {
 	// These never change.
 	applied  uint64
@@ -25,12 +25,11 @@ type frozen struct {
 	index    *index // see index.listed
 	size     int    // about that of the series
 
-	left    []*record
-	last    *device // of the series before those
-	ready   []byte  // the series before those, if an entry has encoded them
-	saved   map[*record]storedSeries
-	devices map[*device]bool // whose series are there
-	rows    []byte
+	left  []*record
+	last  *device // of the series before those
+	ready []byte  // the series before those, if an entry has encoded them
+	saved map[*record]storedSeries
+	rows  []byte
 }
 
 // freezer has the frozen states with series left. They and the list need the state's lock for writing, or else both
@@ -51,7 +50,7 @@ func (s *State) freeze(forHash bool) *frozen {
 		applied: s.Applied, files: header.Files, arrivals: slices.Clone(header.Arrivals),
 		sparings: sparings{byID: s.sparings.byID.freeze()}, losses: s.losses.freeze(),
 		index: s.index.listed(), size: int(s.HeadBytes) + header.Series*48,
-		left: s.index.series, saved: map[*record]storedSeries{}, devices: map[*device]bool{},
+		left: s.index.series, saved: map[*record]storedSeries{},
 	}
 	header.Files, header.Arrivals = nil, nil
 	f.header, _ = header.MarshalMsg(buffers.Grow([]byte(nil), header.Msgsize()))
@@ -153,37 +152,35 @@ func (f *frozen) store(r *record) storedSeries {
 }
 
 func (s *State) thaw(f *frozen) {
-	f.left, f.saved, f.devices = nil, nil, nil
+	f.left, f.saved = nil, nil
 	s.freezer.open = slices.DeleteFunc(s.freezer.open, func(other *frozen) bool { return other == f })
 }
 
-// changing must come before an entry of keepsSeries changes a device's series, or adds one. d may be nil.
-func (s *State) changing(d *device) {
+// changing must come before an entry of keepsSeries changes a series.
+func (s *State) changing(r *record) {
+	if len(s.freezer.open) > 0 {
+		s.save(r)
+	}
+}
+
+// changingRows must come before it adds a row or a series to a device, whose last series is stored with the rows. d may be nil.
+func (s *State) changingRows(d *device) {
 	if len(s.freezer.open) > 0 && d != nil {
-		s.save(d)
+		s.save(d.series[len(d.series)-1])
 	}
 }
 
-func (s *State) save(d *device) {
+func (s *State) save(r *record) {
 	for _, f := range s.freezer.open {
-		if len(f.left) == 0 || f.devices[d] {
-			continue
-		}
-		f.devices[d] = true
-		for _, r := range slices.Backward(d.series) {
-			if r.id < f.left[0].id {
-				break
-			}
-			if r.id < f.index.nextID {
-				stored := f.store(r)
-				stored.Head, stored.Rows = slices.Clone(stored.Head), slices.Clone(stored.Rows)
-				f.saved[r] = stored
-			}
+		if _, saved := f.saved[r]; !saved && len(f.left) > 0 && f.left[0].id <= r.id && r.id < f.index.nextID {
+			stored := f.store(r)
+			stored.Head, stored.Rows = slices.Clone(stored.Head), slices.Clone(stored.Rows)
+			f.saved[r] = stored
 		}
 	}
 }
 
-// keepsSeries reports whether an entry leaves all that is stored of the series as it is, except after a call of changing.
+// keepsSeries reports whether an entry leaves all that is stored of the series as it is, but for those that it saves.
 func keepsSeries(entry Entry) bool {
 	switch e := entry.(type) {
 	case *Write:

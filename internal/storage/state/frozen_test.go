@@ -3,6 +3,8 @@ package state
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -29,6 +31,19 @@ func (th *thawing) check(t testing.TB, s *State) {
 		t.Fatalf("the entries up to %d have changed a frozen state", s.Applied)
 	}
 	th.want, th.snapshot = s.Snapshot(), s.Freeze()
+}
+
+// mustStayFrozen returns a check that a small state, frozen now, still has the same bytes.
+func mustStayFrozen(s *State) (check func()) {
+	if s.SeriesCount() > 32 || s.FileCount() > 16 || s.Stats().HeadBytes > 4<<10 || s.Stats().Applied > 200 {
+		return func() {}
+	}
+	want, snapshot := s.Snapshot(), s.Freeze()
+	return func() {
+		if !bytes.Equal(snapshot(), want) {
+			panic("an entry has changed a frozen state")
+		}
+	}
 }
 
 // The first posts of a mixed fleet bring new series, rows and points for the heads themselves.
@@ -62,6 +77,51 @@ func TestWritesGoOnBetweenTheStepsOfACheckpointOrAnAudit(t *testing.T) {
 		if round%2 == 0 && steps < 8 || len(s.freezer.open) > 0 {
 			t.Fatalf("round %d took %d steps, and left %d states frozen", round, steps, len(s.freezer.open))
 		}
+	}
+}
+
+// With the race detector, this also shows that nothing is shared.
+func TestACopyIsOfItsIndexWhateverIsAppliedMeanwhile(t *testing.T) {
+	f, err := fleet.New("mixed", 30, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := func(applied func(*State)) {
+		g := &largeGroup{s: New(0), fleet: f, at: 1.8e18, took: map[string][]float64{}, applied: applied}
+		g.post(2 * time.Second)
+		g.seal()
+		g.spare()
+		g.round()
+	}
+	snapshots := map[uint64][]byte{}
+	run(func(s *State) { snapshots[s.Applied] = s.Snapshot() })
+	var copiers sync.WaitGroup
+	defer copiers.Wait()
+	run(func(s *State) {
+		copiers.Go(func() {
+			s.Hash()
+			data, index := s.EncodeCopy(1)
+			if data, err := s2.Decode(nil, data[len(copyPrefix(1, 0)):]); err != nil || !bytes.Equal(data, snapshots[index]) {
+				t.Errorf("the copy at %d differs from the state there: %v", index, err)
+			}
+		})
+	})
+}
+
+func TestAFrozenStateSharesItsSparedValues(t *testing.T) {
+	f, err := fleet.New("lines", 100, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	g := &largeGroup{s: New(0), fleet: f, at: 1.8e18}
+	g.post(time.Second)
+	g.spare()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	g.s.Freeze()
+	runtime.ReadMemStats(&after)
+	if bytes := after.TotalAlloc - before.TotalAlloc; bytes > 8*uint64(g.s.SeriesCount()) {
+		t.Errorf("freezing %d series takes %d bytes", g.s.SeriesCount(), bytes)
 	}
 }
 

@@ -46,6 +46,8 @@ type largeGroup struct {
 	fleet *fleet.Fleet
 	at    int64
 	took  map[string][]float64
+
+	applied func(*State) // if set, follows each entry
 }
 
 func (g *largeGroup) time(step string, do func()) {
@@ -54,7 +56,11 @@ func (g *largeGroup) time(step string, do func()) {
 	g.took[step] = append(g.took[step], time.Since(began).Seconds()*1e3)
 }
 
-func (g *largeGroup) apply(entry []byte) { g.s.Apply(g.s.Applied+1, 1, entry) }
+func (g *largeGroup) apply(entry []byte) {
+	if g.s.Apply(g.s.Applied+1, 1, entry); g.applied != nil {
+		g.applied(g.s)
+	}
+}
 
 func (g *largeGroup) timeEntry(step string, e Entry) {
 	entry := Encode(tabulated(g.s, e), nil)

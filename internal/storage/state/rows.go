@@ -21,7 +21,7 @@ func (s *State) addRow(st *stretch, sv *sieve, ordinal uint32) bool {
 	if vacant := first >= s.latestCutoff && ro.rows.Vacant(first, last); !vacant && !s.isAllNew(st, d) || s.rowRetypes(st, d) {
 		return false
 	}
-	s.changing(d)
+	s.changingRows(d)
 	s.HeadBytes += int64(ro.rows.Add(st.row, s.Applied))
 	s.countRow(d, &st.row, st.points)
 	s.noteAdded(first, d.series...)

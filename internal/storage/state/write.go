@@ -191,7 +191,7 @@ func (s *State) addColumns(w *Write, part []byte, sv *sieve, ordinal uint32) uin
 			r = s.define(series.Series{Name: string(col.Name), Device: string(col.Device)})
 			at.moveTo(r)
 		}
-		s.changing(r.device)
+		s.changing(r)
 		at.warm(&s.index, r, use{byName: !col.Numbered, writing: true})
 		retypes := s.changesType(r, col.Type, false)
 		if whole && !retypes && !col.NewTimes && r.head.HasShape(shape) && col.T[0] >= r.keepFrom {
@@ -295,7 +295,7 @@ func (s *State) countLate(r *record, t []int64) {
 func (s *State) define(name series.Series) *record {
 	r := s.index.find(name)
 	if r == nil {
-		s.changing(s.index.devices[name.Device])
+		s.changingRows(s.index.devices[name.Device])
 		r = s.index.add(name)
 		s.applyRules(r)
 		s.recallLoss(r)
