@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # The types of series, conditions on text that is not stored, and the rounding of an increase.
-mutant types-mixed format/batch/split.go 'mixed = true' 'mixed = false' ./internal/format/batch -run KeepsItsType
+mutant types-mixed format/batch/columns.go 'c.counts[name.twin()] > 0 }' 'c.counts[name.twin()] > 1<<30 }' ./internal/format/batch -run KeepsItsType
 mutant types-snapshot storage/state/types.go 'if c.Index > index {' 'if false {' ./internal/storage/state -run UntilAFloat
 mutant types-replay storage/state/types.go 's.HeadPoints > before {' 's.HeadPoints >= before {' ./internal/storage/state -run UntilAFloat
 mutant unstored-text api/influxql/texts.go 'if !someSeries {' 'if !someSeries || true {' ./internal/api/influxql -run OutsideTheSubset
