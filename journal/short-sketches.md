@@ -62,3 +62,4 @@ That rule leaves wide boards of 90 days as they were on one host, and saves them
 ## What stands in the way
 
 A wide board of 90 days takes 74 ms on one host, where its 455 ms of CPU would take 19 on all cores. Removing a round did not change that, so the time lies inside the walk: in the busiest node's share, and in its dependent reads.
+Three pieces with long buckets are still relayed there in six rounds, as for 60 series of 60 days. The rule counts one saved round, where they would save two or three.
