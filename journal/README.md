@@ -69,7 +69,6 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [higher-differences](higher-differences.md) | Differences of higher order for calculated values |
 | [grouped-columns](grouped-columns.md) | A width for each 16 fields, stepwise where smaller |
 | [own-cache](own-cache.md) | Direct reads into a cache that prefers summaries, in place of mapped files |
-| [busy-cores-and-idle-disks](busy-cores-and-idle-disks.md) | More reads in flight while their ends are seen late, and where a cold dashboard's CPU goes |
 | [head-layout](head-layout.md) | Unsealed points are columns with shared times |
 | [snapshots](snapshots.md) | A token is the cut itself, and a seal remembers when its points arrived |
 | [pins](pins.md) | A long reader pins one index by lease, and not the floor |
@@ -165,6 +164,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [placement-by-weight](placement-by-weight.md) | Keep the hashes, and even out the disks by exceptions |
 | [stranded-slices](stranded-slices.md) | A move keeps its copies until it is logged, and a stray copy is found again |
 | [popular-series](popular-series.md) | Gateways keep copies of popular runs, and what scale-out on virtual machines can show |
+| [excerpts](excerpts.md) | Why further copies that follow a farm's popularity lost to stripes |
 | [helpers](helpers.md) | Why idle nodes do not sample a popular farm: sending a page costs nearly as much as sampling it |
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
 | [messages-at-scale](messages-at-scale.md) | The least calls that a dashboard needs on 1,000 small nodes, and what closed part of the gap |

@@ -81,7 +81,10 @@ func main() {
 		log.Fatal("usage: cells -dir DIR PROGRAM; see -help")
 	}
 	if _, absent := os.Stat(*dir); wanted("burst") || wanted("classes") {
-		rushOneFarm(absent != nil)
+		if absent != nil {
+			rushOneFarm(true)
+		}
+		rushOneFarm(false)
 	} else if *machines == "" {
 		onOneHost(absent != nil)
 	} else {
