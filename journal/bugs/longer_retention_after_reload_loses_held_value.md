@@ -10,6 +10,7 @@ State: partly fixed
 
 **Fix.** Such a value gives way once its point is stored again. An earlier one that a restore brings first waits for that.
 The tester's model then lost a value in 2 of 180 cases, both because that earlier one lay in the kept time too, and so did not wait. It now does, if it is the last point of its lost span.
+It takes the logged one's place only once that point is surely back, which the bounds of a run around it do not show. A third case had a restore displace the logged value by one whose point was stored, and that is now left out.
 
 **Still open.** If the later point is not loaded again, the earlier one leaves no value when it expires. No wrong one holds. [lost-spans](../lost-spans.md#what-it-cannot-do) says why.
 

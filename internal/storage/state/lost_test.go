@@ -51,6 +51,15 @@ func (x *expiring) write(of series.Series, carries bool, times ...int64) {
 	x.apply(&Write{ID: WriteID{Low: x.s.Applied}, Checked: x.s.Applied, Carries: carries}, b.Split(1)[0].Data...)
 }
 
+// addRun stores two points in a slice, and returns the series' ID.
+func (x *expiring) addRun(of series.Series, first, last int64) uint32 {
+	x.apply(&Begin{Define: []series.Series{of}})
+	id, job := x.s.index.find(of).id, x.s.Applied
+	built := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: job}}, Runs: []manifest.RunInfo{{Series: id, Count: 2, First: first, Last: last}}}
+	x.apply(&Bulk{Job: job, Checked: job, Files: []manifest.Built{built}})
+	return id
+}
+
 func (x *expiring) keepFrom(cutoff int64) {
 	x.apply(&Retain{Rules: []Rule{{KeepFrom: cutoff, KeepNanos: 1}}, Noted: true, Spares: true})
 }
@@ -322,10 +331,7 @@ func TestAMoveLearnsOfAValueThatARenameTook(t *testing.T) {
 // The run has no point between the two cut-offs.
 func TestADeleteThatTheCutOffOvertakesLosesNoPoint(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
-	x.apply(&Begin{Define: []series.Series{mode}})
-	id, job := x.s.index.find(mode).id, x.s.Applied
-	built := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: job}}, Runs: []manifest.RunInfo{{Series: id, Count: 2, First: 10, Last: 90}}}
-	x.apply(&Bulk{Job: job, Checked: job, Files: []manifest.Built{built}})
+	id := x.addRun(mode, 10, 90)
 	x.keepFrom(20)
 	x.spare(mode, 10)
 	looked := x.s.Applied

@@ -209,6 +209,9 @@ func (s *State) bestow(e *Bestow) {
 			s.eraseExpired(r, e)
 			continue
 		}
+		if !e.Mirror && s.keepsLosses() && s.sparings.now(r.id).Value.Has && r.surelyStores(given.Value.T) { // it would only displace one
+			continue
+		}
 		if !e.Mirror && s.waitsBehind(r, given.Value) {
 			s.losses.keepBehind(r.id, given.Value)
 			s.awaitReturn(s.sparings.now(r.id).Value.T)

@@ -19,6 +19,10 @@ func (s *State) waitsBehind(r *record, value retention.Value) bool {
 		(value.T < r.keepFrom || !s.lostNow(r).Undeleted.Meets(value.T+1, value.T+1))
 }
 
+func (r *record) surelyStores(t int64) bool {
+	return t >= r.keepFrom && r.storesStartOf(retention.Span{First: t, Last: t})
+}
+
 // keepBehind takes a value that may be none.
 func (all *losses) keepBehind(id uint32, value retention.Value) {
 	if own, has := all.behind[id]; has {
@@ -42,6 +46,8 @@ func (s *State) bringForward(r *record) {
 	}
 	switch own := s.sparings.now(r.id); {
 	case own.Value.Has && own.Value.T < r.keepFrom:
+	case own.Value.Has && waiting.T >= r.keepFrom && !r.surelyStores(own.Value.T): // a run may lie around that time
+		return
 	case !own.Value.Has || s.mayStoreNow(r, own.Value.T, own.Value.T):
 		s.noteStoredAgain(r, waiting)
 		s.setSparing(r, waiting, own.PurgeFrom)

@@ -99,6 +99,11 @@ func (s *State) isBack(r *record, span retention.Span) bool {
 	if s.lostNow(r).Spans.Meets(span.First-1, span.First-1) {
 		return s.mayStoreNow(r, span.First, span.Last)
 	}
+	return r.storesStartOf(span)
+}
+
+// storesStartOf is sure for a single time. Of a longer span, a run may have only later points.
+func (r *record) storesStartOf(span retention.Span) bool {
 	return r.head.Holds(span.First, span.First, 0, math.MaxUint64) || r.hasRun(span.First, span.First, func(run run) bool {
 		hasAnEnd := span.First <= run.First || run.Last <= span.Last // or else it may lie around the span
 		return run.file.live() && hasAnEnd && r.shows(run, span.First, span.First, math.MaxUint64)

@@ -201,6 +201,22 @@ func TestAValueInTheKeptTimeTakesThePlaceOfOneWhosePointIsBack(t *testing.T) {
 	x.wantEnds(mode, 40, 50)
 }
 
+func TestARunAroundALoggedValueBringsNoEarlierOneForward(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.bring(mode, 60, 60)
+	x.bring(mode, 30, 30)
+	x.addRun(mode, 50, 80)
+	x.wantLogged(mode, valueAtTime(60))
+}
+
+func TestAValueWhosePointIsStoredDisplacesNone(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.bring(mode, 20, 20)
+	x.write(mode, false, 30)
+	x.bring(mode, 30, 30)
+	x.wantLogged(mode, valueAtTime(20))
+}
+
 // Nothing tells it from a span whose points are all back.
 func TestAPointThatIsStoredAmongLostOnesEndsAtTheNext(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
