@@ -23,24 +23,24 @@ type lateness struct {
 	sluggish bool          // from when that reaches slowAfter until it is gone
 }
 
-// add takes how late a timer was, and the means of the peers that have told theirs. A verdict fades slowly, since
-// the node may be short of cores only in bursts, or only while it leads.
-func (l *lateness) add(late time.Duration, others []time.Duration) {
+// add takes how late the timer of an interval was, and the means of the peers that have told theirs. A verdict fades slowly, since
+// the node may be short of cores only in bursts, or only while it leads. An idle node gathers no evidence.
+func (l *lateness) add(late, interval time.Duration, others []time.Duration) {
 	l.mean = max(l.mean+(min(late, mostLate)-l.mean)/lateSamples, 1)
 	slices.Sort(others)
 	switch {
-	case len(others) >= 2 && l.mean > lateMargin+2*others[len(others)/2]:
-		l.excess = min(l.excess+PulseInterval, 2*slowAfter)
+	case interval == PulseInterval && len(others) >= 2 && l.mean > lateMargin+2*others[len(others)/2]:
+		l.excess = min(l.excess+interval, 2*slowAfter)
 	case l.sluggish:
-		l.excess -= PulseInterval / idleFade
+		l.excess -= interval / idleFade
 	default:
-		l.excess = max(l.excess-PulseInterval, 0)
+		l.excess = max(l.excess-interval, 0)
 	}
 	l.sluggish = l.excess >= slowAfter || l.sluggish && l.excess > 0
 }
 
 // NoteTimer takes how late the timer of a beat was. In a large cluster, no verdict would be worth its elections.
-func (ps *Pulses) NoteTimer(late time.Duration) {
+func (ps *Pulses) NoteTimer(late, interval time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	var others []time.Duration
@@ -49,7 +49,7 @@ func (ps *Pulses) NoteTimer(late time.Duration) {
 			others = append(others, p.late)
 		}
 	}
-	ps.lateness.add(late, others)
+	ps.lateness.add(late, interval, others)
 }
 
 // Sluggish reports whether this node has long waited for cores far more than most of its peers. It then wants no lead.
