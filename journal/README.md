@@ -166,6 +166,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [popular-series](popular-series.md) | Gateways keep copies of popular runs, and what scale-out on virtual machines can show |
 | [excerpts](excerpts.md) | Why further copies that follow a farm's popularity lost to stripes |
 | [helpers](helpers.md) | Why idle nodes do not sample a popular farm: sending a page costs nearly as much as sampling it |
+| [stripes](stripes.md) | A span's slices lie by their series in three cells, so that a burst on one farm is shared |
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
 | [messages-at-scale](messages-at-scale.md) | The least calls that a dashboard needs on 1,000 small nodes, and what closed part of the gap |
 | [large-clusters](large-clusters.md) | What kept 1,000 nodes down after an outage, and what still does |

@@ -438,7 +438,7 @@ choose() {
     ;;
   arriving-copy)
     tests=(./internal/sim/promises -run '^TestSlowMoveKeepsItsCopies$')
-    set -- storage/home/inventory.go 'f.Window), req.Node) {' 'f.Window), req.Node) || true {'
+    set -- storage/home/inventory.go 'f.Extent)), req.Node) {' 'f.Extent)), req.Node) || true {'
     ;;
   sketch-met | sketch-whole)
     tests=(./internal/sampling/stitch -run '^TestAnyCutEqualsReference$')

@@ -168,18 +168,23 @@ func (g *groupPlan) sitesOf(s *wire.Segment, runs []uint32) scatter.Sites {
 		}
 		at = scatter.Sites{Nodes: append(near, far...), Near: len(near)}
 	}
-	if at.Near == 0 && len(runs) > 1 && !s.AtHome {
-		return g.byLargest(at.Nodes, runs)
+	if at.Near < min(2, len(at.Nodes)) && len(runs) > 1 && !s.AtHome {
+		return g.byLargest(at, runs)
 	}
 	return at
 }
 
-// byLargest is for runs that share no holder, as while a window's slices move. The smaller ones are to be copied.
-func (g *groupPlan) byLargest(nodes []cluster.NodeID, runs []uint32) scatter.Sites {
+// byLargest is for runs that share no holder, as while a window's slices move, or only their stripe's anchor, which
+// may fail. The smaller ones are then to be copied.
+func (g *groupPlan) byLargest(at scatter.Sites, runs []uint32) scatter.Sites {
 	largest := slices.MaxFunc(runs, func(a, b uint32) int { return cmp.Compare(g.Files[a].Size, g.Files[b].Size) })
-	best := g.Files[largest].Holders
-	all := slices.Concat(best, slices.DeleteFunc(slices.Clone(nodes), func(id cluster.NodeID) bool { return slices.Contains(best, id) }))
-	return scatter.Sites{Nodes: all[:min(len(all), 64)], Best: len(best)}
+	best, all := g.Files[largest].Holders, make([]cluster.NodeID, 0, len(at.Nodes)+cluster.Copies)
+	for _, id := range slices.Concat(at.NearNodes(), best, at.Nodes) {
+		if len(all) < 64 && !slices.Contains(all, id) {
+			all = append(all, id)
+		}
+	}
+	return scatter.Sites{Nodes: all, Near: at.Near, Best: len(best)}
 }
 
 // withSelf adds this node to the near ones, unless one of those is idler. It must be decided now, because

@@ -1,2 +1,2 @@
 # shellcheck shell=bash
-mutant cell-keeps-series replication/placement/trios.go 'h.away[place{group, window}]' 'false' ./internal/sim/promises -run SeriesThatSkipsWindows
+mutant cell-keeps-series replication/placement/trios.go 'h.away[at])[sideInCell(at)]' 'false)[sideInCell(at)]' ./internal/sim/promises -run SeriesThatSkipsWindows

@@ -3,7 +3,7 @@
 mutant short-no-stand-in replication/placement/shortage.go 'h.short[node] == 0 ||' 'h.short[node] < 9 ||' ./internal/sim/promises -run GoesRoundTwoShort
 mutant short-untold storage/holder/fetch.go 's.refused[ref.ID.Group] = struct{}{}' '' ./internal/sim/promises -run GoesRoundTwoShort
 mutant short-lack-unheeded storage/repair/move.go 'if g.layout.HeedsLacking() {' 'if false {' ./internal/sim/promises -run RepairGoesRoundAShort
-mutant short-counts-as-copy replication/placement/wanted.go 'window, len(have))' 'window, l.ActiveCopies(ref))' ./internal/sim/promises -run LastCopyWaitsForNoDead
+mutant short-counts-as-copy replication/placement/wanted.go 'at, len(have))' 'at, l.ActiveCopies(ref))' ./internal/sim/promises -run LastCopyWaitsForNoDead
 mutant short-partner-leads node/reigns.go 'len(s.Voters) != 2' 'len(s.Voters) != 0' ./internal/sim/promises -run ReignGoesRoundAPartner
 mutant short-partner-chosen node/succession.go ' || n.Host.RefusesCheckpoints()' '' ./internal/sim/promises -run ReignGoesRoundAPartner
 mutant copy-read-untold storage/holder/fetch.go 's.Doubt(&cluster.FileRef{ID: req.ID})' '' ./internal/storage/holder -run ReadForACopyReports/missing

@@ -28,6 +28,8 @@ type Cells struct {
 	TrioOf []uint16   // by group; empty if there are no Trios
 
 	Away []GroupWindow `msg:",omitempty"` // lie in the cell after their group's
+	// Unstriped have come back from there. Like those, they have no stripes. It needs Version8.
+	Unstriped []GroupWindow `msg:",omitempty"`
 }
 
 // GroupWindow is one window of one group.

@@ -150,12 +150,16 @@ func (z Baton) Msgsize() (s int) {
 func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(10)
-	var zb0001Mask uint16 /* 10 bits */
+	zb0001Len := uint32(11)
+	var zb0001Mask uint16 /* 11 bits */
 	_ = zb0001Mask
 	if z.Away == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
+	}
+	if z.Unstriped == nil {
+		zb0001Len--
+		zb0001Mask |= 0x400
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -215,6 +219,17 @@ func (z *Cells) MarshalMsg(b []byte) (o []byte, err error) {
 				o = append(o, 0x92)
 				o = msgp.AppendUint32(o, uint32(z.Away[za0004].Group))
 				o = msgp.AppendInt64(o, z.Away[za0004].Window)
+			}
+		}
+		if (zb0001Mask & 0x400) == 0 { // if not omitted
+			// string "Unstriped"
+			o = append(o, 0xa9, 0x55, 0x6e, 0x73, 0x74, 0x72, 0x69, 0x70, 0x65, 0x64)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Unstriped)))
+			for za0005 := range z.Unstriped {
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint32(o, uint32(z.Unstriped[za0005].Group))
+				o = msgp.AppendInt64(o, z.Unstriped[za0005].Window)
 			}
 		}
 	}
@@ -400,6 +415,55 @@ func (z *Cells) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Unstriped":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unstriped")
+				return
+			}
+			if cap(z.Unstriped) >= int(zb0010) {
+				z.Unstriped = (z.Unstriped)[:zb0010]
+			} else {
+				z.Unstriped = make([]GroupWindow, zb0010)
+			}
+			for za0005 := range z.Unstriped {
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unstriped", za0005)
+					return
+				}
+				for zb0011 > 0 {
+					{
+						var zb0012 uint32
+						zb0012, bts, err = msgp.ReadUint32Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Unstriped", za0005, "Group")
+							return
+						}
+						z.Unstriped[za0005].Group = GroupID(zb0012)
+					}
+					if zb0011--; zb0011 == 0 {
+						break
+					}
+					z.Unstriped[za0005].Window, bts, err = msgp.ReadInt64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Unstriped", za0005, "Window")
+						return
+					}
+					if zb0011--; zb0011 == 0 {
+						break
+					}
+					for ; zb0011 > 0; zb0011-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -424,7 +488,7 @@ func (z *Cells) Msgsize() (s int) {
 	for za0001 := range z.Trios {
 		s += msgp.ArrayHeaderSize + (len(z.Trios[za0001]) * (msgp.Uint32Size))
 	}
-	s += 7 + msgp.ArrayHeaderSize + (len(z.TrioOf) * (msgp.Uint16Size)) + 5 + msgp.ArrayHeaderSize + (len(z.Away) * (14 + msgp.Uint32Size + msgp.Int64Size))
+	s += 7 + msgp.ArrayHeaderSize + (len(z.TrioOf) * (msgp.Uint16Size)) + 5 + msgp.ArrayHeaderSize + (len(z.Away) * (14 + msgp.Uint32Size + msgp.Int64Size)) + 10 + msgp.ArrayHeaderSize + (len(z.Unstriped) * (14 + msgp.Uint32Size + msgp.Int64Size))
 	return
 }
 
@@ -892,14 +956,15 @@ func (z *Error) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Exception) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendInt64(o, z.Window)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
 	for za0001 := range z.Holders {
 		o = msgp.AppendUint32(o, uint32(z.Holders[za0001]))
 	}
+	o = msgp.AppendUint8(o, uint8(z.Stripe))
 	return
 }
 
@@ -957,6 +1022,18 @@ func (z *Exception) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 uint8
+			zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stripe")
+				return
+			}
+			z.Stripe = Stripe(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -971,7 +1048,7 @@ func (z *Exception) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Exception) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size))
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + msgp.Uint8Size
 	return
 }
 
@@ -4043,6 +4120,34 @@ func (z *StoreToken) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoreToken) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Stripe) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stripe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Stripe(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Stripe) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -56,4 +56,5 @@ type Exception struct {
 	Group   GroupID
 	Window  int64
 	Holders []NodeID
+	Stripe  Stripe // if not zero, it is for those of that stripe; it needs Version8
 }

@@ -15,11 +15,13 @@ const LongSeries = 8
 
 // SendAway changes the cell of each share that is Confining, in an unpublished topology.
 func SendAway(t *cluster.Topology, shares []Share) {
-	var away []cluster.GroupWindow
+	var away, unstriped []cluster.GroupWindow
 	h := NewHolders(t)
 	for _, s := range h.byPivot(shares) {
 		if w := (cluster.GroupWindow{Group: s.Group, Window: s.Window}); slices.Contains(t.Cells.Away, w) != s.Confining {
 			away = append(away, w)
+		} else if h.striping && (s.Confining || slices.Contains(t.Cells.Unstriped, w)) {
+			unstriped = append(unstriped, w)
 		}
 		if s.Confining { // these were made for its former holders
 			t.Exceptions = slices.DeleteFunc(slices.Clone(t.Exceptions), func(e cluster.Exception) bool {
@@ -27,8 +29,8 @@ func SendAway(t *cluster.Topology, shares []Share) {
 			})
 		}
 	}
-	if len(away) <= maxExceptions {
-		t.Cells.Away = away
+	if len(away)+len(unstriped) <= maxExceptions {
+		t.Cells.Away, t.Cells.Unstriped = away, unstriped
 	}
 }
 

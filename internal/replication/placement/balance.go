@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -25,7 +26,9 @@ type Share struct {
 	Group  cluster.GroupID
 	Window int64
 	Bytes  int64 // of one copy
-	Apart  bool  // if it shared its holders with earlier windows, those could have the whole of a series
+	// Striped has the part of those bytes that lies by each stripe.
+	Striped [cluster.Stripes]int64
+	Apart   bool // if it shared its holders with earlier windows, those could have the whole of a series
 	// Confining says that one of its holders in a cell has the whole of a long series.
 	Confining bool
 }
@@ -57,9 +60,11 @@ func Balance(t *cluster.Topology, shares []Share, rooms Rooms) []cluster.Excepti
 		b.even()
 	}
 	var exceptions []cluster.Exception
-	for _, s := range b.shares {
-		if holders, ok := b.exceptions[s.place]; ok {
-			exceptions = append(exceptions, cluster.Exception{Group: s.group, Window: s.window, Holders: holders})
+	for _, s := range b.spans {
+		for _, at := range s.places() {
+			if holders, ok := b.exceptions[at]; ok {
+				exceptions = append(exceptions, cluster.Exception{Group: at.group, Window: at.window, Stripe: at.stripe, Holders: holders})
+			}
 		}
 	}
 	return exceptions
@@ -68,7 +73,8 @@ func Balance(t *cluster.Topology, shares []Share, rooms Rooms) []cluster.Excepti
 // balancer changes the exceptions of a Holders of its own.
 type balancer struct {
 	*Holders
-	shares   []sized
+	spans    []*weighed
+	byPlace  map[place]*weighed
 	held     [][]sized // by node
 	load     []float64 // bytes, by node; see heed
 	inWindow map[nodeWindow]float64
@@ -76,8 +82,26 @@ type balancer struct {
 	slack    float64 // how far past the mean a taker may be
 }
 
-type sized struct {
+// weighed is the shares of one pivot.
+type weighed struct {
 	place
+	byStripe [1 + cluster.Stripes]float64 // bytes
+}
+
+// places returns the span's own, and those of its stripes that have files.
+func (s *weighed) places() (places []place) {
+	for stripe, bytes := range s.byStripe {
+		if stripe == 0 || bytes > 0 {
+			places = append(places, place{s.group, s.window, cluster.Stripe(stripe)})
+		}
+	}
+	return places
+}
+
+// sized is all that one node has of a span. It moves as one, so each stripe keeps its anchor.
+type sized struct {
+	*weighed
+	node  cluster.NodeID
 	bytes float64
 }
 
@@ -89,23 +113,65 @@ type nodeWindow struct {
 func newBalancer(t *cluster.Topology, shares []Share) *balancer {
 	b := &balancer{
 		Holders: NewHolders(t), held: make([][]sized, len(t.Nodes)+1), load: make([]float64, len(t.Nodes)+1),
-		inWindow: map[nodeWindow]float64{},
+		inWindow: map[nodeWindow]float64{}, byPlace: map[place]*weighed{},
 	}
 	for _, share := range b.byPivot(shares) {
-		s := sized{place{share.Group, share.Window}, float64(share.Bytes)}
-		b.shares = append(b.shares, s)
-		for _, n := range b.Of(s.group, s.window) {
-			b.give(n, s)
-			b.mean += s.bytes / float64(len(b.nodes))
+		s := &weighed{place: place{group: share.Group, window: share.Window}}
+		s.byStripe[0] = float64(share.Bytes)
+		for i := 0; i < cluster.Stripes && b.isStriped(s.place); i++ {
+			s.byStripe[0], s.byStripe[1+i] = s.byStripe[0]-float64(share.Striped[i]), float64(share.Striped[i])
+		}
+		b.spans, b.byPlace[s.place] = append(b.spans, s), s
+		for _, part := range b.parts(s) {
+			b.give(part)
+			b.mean += part.bytes / float64(len(b.nodes))
 		}
 	}
 	return b
 }
 
-func (b *balancer) give(n cluster.NodeID, s sized) {
-	b.held[n] = append(b.held[n], s)
-	b.load[n] += s.bytes
-	b.inWindow[nodeWindow{n, s.window}] += s.bytes
+// parts returns what each holder has of a span, by the present exceptions.
+func (b *balancer) parts(s *weighed) (parts []sized) {
+	for _, at := range s.places() {
+		for _, n := range b.byRule(at) {
+			i := slices.IndexFunc(parts, func(part sized) bool { return part.node == n })
+			if i < 0 {
+				i, parts = len(parts), append(parts, sized{weighed: s, node: n})
+			}
+			parts[i].bytes += s.byStripe[at.stripe]
+		}
+	}
+	return parts
+}
+
+// bytesOn returns what a node has among some parts.
+func bytesOn(parts []sized, n cluster.NodeID) float64 {
+	if i := slices.IndexFunc(parts, func(part sized) bool { return part.node == n }); i >= 0 {
+		return parts[i].bytes
+	}
+	return 0
+}
+
+func (b *balancer) give(s sized) {
+	b.held[s.node] = append(b.held[s.node], s)
+	b.load[s.node] += s.bytes
+	b.inWindow[nodeWindow{s.node, s.window}] += s.bytes
+}
+
+// shift brings the loads from one division of a span to another.
+func (b *balancer) shift(before, after []sized) {
+	for _, s := range before {
+		if !slices.Contains(after, s) {
+			b.held[s.node] = slices.DeleteFunc(b.held[s.node], func(other sized) bool { return other == s })
+			b.load[s.node] -= s.bytes
+			b.inWindow[nodeWindow{s.node, s.window}] -= s.bytes
+		}
+	}
+	for _, s := range after {
+		if !slices.Contains(before, s) {
+			b.give(s)
+		}
+	}
 }
 
 // byLoad returns the nodes, the emptiest first.
@@ -125,7 +191,7 @@ func (b *balancer) even() {
 			return
 		}
 		if s, to := b.bestMove(from, order); to != 0 {
-			b.move(s, from, to)
+			b.move(s, to)
 		} else {
 			stuck[from] = true
 		}
@@ -145,7 +211,7 @@ func (b *balancer) bestMove(from cluster.NodeID, order []cluster.NodeID) (best s
 			continue
 		}
 		tried++
-		for _, n := range b.takers(s, from, order) {
+		for _, n := range b.takers(s, order) {
 			inWindow := b.inWindow[nodeWindow{from, s.window}] - b.inWindow[nodeWindow{n, s.window}] - s.bytes
 			if gain := s.bytes * (b.load[from] - b.load[n] - s.bytes + float64(windowWeight*inWindow)); to == 0 || gain > bestGain {
 				best, to, bestGain = s, n, gain
@@ -155,28 +221,76 @@ func (b *balancer) bestMove(from cluster.NodeID, order []cluster.NodeID) (best s
 	return best, to
 }
 
-// takers returns the emptiest nodes that may hold from's copy of a share. None has the group's span before or
+// takers returns the emptiest nodes that may hold a node's part of a span. None has the group's span before or
 // after, so that a series stays spread.
-func (b *balancer) takers(s sized, from cluster.NodeID, order []cluster.NodeID) (takers []cluster.NodeID) {
-	others := slices.DeleteFunc(b.Of(s.group, s.window), func(n cluster.NodeID) bool { return n == from })
+func (b *balancer) takers(s sized, order []cluster.NodeID) (takers []cluster.NodeID) {
+	var others [][]cluster.NodeID
+	for _, at := range s.places() {
+		if holders := b.byRule(at); slices.Contains(holders, s.node) {
+			others = append(others, without(holders, s.node))
+		}
+	}
 	neighbours := b.neighbours(s.place)
+	for _, pivot := range b.beside(s.window) {
+		if span := b.byPlace[place{group: s.group, window: pivot}]; span != nil {
+			for _, at := range span.places()[1:] {
+				neighbours = append(neighbours, b.byRule(at)...)
+			}
+		}
+	}
 	for _, n := range order {
-		if len(takers) == takersTried || b.load[n] >= b.mean+b.slack || b.load[n]+s.bytes >= b.load[from] {
+		if len(takers) == takersTried || b.load[n] >= b.mean+b.slack || b.load[n]+s.bytes >= b.load[s.node] {
 			break
 		}
-		if b.fits(others, n) && !slices.Contains(neighbours, n) {
+		if !slices.Contains(neighbours, n) && !slices.ContainsFunc(others, func(beside []cluster.NodeID) bool { return !b.fits(beside, n) }) {
 			takers = append(takers, n)
 		}
 	}
 	return takers
 }
 
-func (b *balancer) move(s sized, from, to cluster.NodeID) {
-	holders := b.Of(s.group, s.window)
-	holders[slices.Index(holders, from)] = to
-	b.exceptions[s.place] = holders
-	b.held[from] = slices.DeleteFunc(b.held[from], func(other sized) bool { return other == s })
-	b.load[from] -= s.bytes
-	b.inWindow[nodeWindow{from, s.window}] -= s.bytes
-	b.give(to, s)
+// move also fixes the holders of any stripe whose stand-ins would follow, so that no other node's load changes.
+func (b *balancer) move(s sized, to cluster.NodeID) {
+	before, places := b.parts(s.weighed), s.places()
+	wanted := make([][]cluster.NodeID, len(places))
+	for i, at := range places {
+		wanted[i] = b.byRule(at)
+		if k := slices.Index(wanted[i], s.node); k >= 0 {
+			wanted[i][k] = to
+		}
+	}
+	for i, at := range places {
+		if !slices.Equal(b.byRule(at), wanted[i]) {
+			b.exceptions[at] = wanted[i]
+		}
+	}
+	b.shift(before, b.parts(s.weighed))
+}
+
+// recall ends the exceptions that the disks no longer need, so that their files return to their cells.
+func (b *balancer) recall() {
+	for _, s := range b.spans {
+		exceptions := map[place][]cluster.NodeID{}
+		for _, at := range s.places() {
+			if holders, ok := b.exceptions[at]; ok {
+				exceptions[at] = holders
+			}
+		}
+		if len(exceptions) == 0 {
+			continue
+		}
+		now := b.parts(s)
+		for at := range exceptions {
+			delete(b.exceptions, at)
+		}
+		usual := b.parts(s)
+		if slices.ContainsFunc(usual, func(part sized) bool {
+			gain := part.bytes - bytesOn(now, part.node)
+			return gain > 0 && b.load[part.node]+gain > evenEnough*b.mean
+		}) {
+			maps.Copy(b.exceptions, exceptions)
+		} else {
+			b.shift(now, usual)
+		}
+	}
 }

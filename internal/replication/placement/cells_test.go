@@ -107,33 +107,37 @@ func TestNoNodeOfACellHoldsAWholeSeriesInUnevenDomains(t *testing.T) {
 }
 
 func TestADeadNodesCopiesGoAllOverTheCluster(t *testing.T) {
-	top := placedLayout(96, 3)
-	before := NewHolders(top)
-	top = top.Next()
-	top.Nodes[20].State = cluster.Dead
-	reform(t, top)
-	checkCells(t, top, false)
-	after, takers, senders := NewHolders(top), map[cluster.NodeID]bool{}, map[cluster.NodeID]bool{}
-	for _, g := range top.GroupIDs()[1:] {
-		for w := range int64(testWindows) {
-			gained := slices.DeleteFunc(after.Of(g, w), func(n cluster.NodeID) bool { return slices.Contains(before.Of(g, w), n) })
-			if len(gained) > 0 && (len(gained) > 1 || !slices.Contains(before.Of(g, w), 21)) {
-				t.Fatalf("a window went from %v to %v", before.Of(g, w), after.Of(g, w))
-			}
-			for _, n := range gained {
-				takers[n] = true
-				for _, holder := range without(before.Of(g, w), 21) {
-					senders[holder] = true
+	for _, c := range []struct {
+		version         cluster.Version
+		takers, senders int
+	}{{cluster.Version7, 20, 4}, {cluster.NewestVersion, 26, 8}} {
+		top := placedLayout(96, 3)
+		top.ClusterVersion = c.version
+		before := NewHolders(top)
+		top = top.Next()
+		top.Nodes[20].State = cluster.Dead
+		reform(t, top)
+		checkCells(t, top, false)
+		after, takers, senders := NewHolders(top), []cluster.NodeID{}, []cluster.NodeID{}
+		for _, g := range top.GroupIDs()[1:] {
+			for w := range int64(testWindows) {
+				for stripe, was := range setsOf(before, g, w) {
+					now := after.OfStripe(g, w, cluster.Stripe(stripe))
+					if gained := except(now, was); len(gained) > 1 || len(gained) > 0 && !slices.Contains(was, 21) {
+						t.Fatalf("a window went from %v to %v", was, now)
+					} else if len(gained) > 0 {
+						takers, senders = distinct(takers, gained), distinct(senders, without(was, 21))
+					}
 				}
 			}
 		}
+		if len(takers) < c.takers || len(senders) < c.senders {
+			t.Errorf("at version %d, only %d nodes take copies, from %d", c.version, len(takers), len(senders))
+		}
+		top.Nodes[20].State = cluster.Active
+		reform(t, top)
+		checkCells(t, top, true)
 	}
-	if len(takers) < 20 || len(senders) < 4 {
-		t.Errorf("only %d nodes take copies, from %d", len(takers), len(senders))
-	}
-	top.Nodes[20].State = cluster.Active
-	reform(t, top)
-	checkCells(t, top, true)
 }
 
 // testDevice is a turbine, and what it costs.

@@ -30,7 +30,7 @@ const (
 // From Version7 on, the four windows of a span all lie where one of them would: see Pivot. Before that, a stretch of
 // small windows counts as one on each side, until it has a large window, or a series that lies on one side only: see Spread.
 //
-// In a cluster that has cells, the sides only supply stand-ins: see inCell.
+// In a cluster that has cells, the sides only supply stand-ins: see inCell and inStripe.
 //
 // Nothing is found by this rule: manifests name the holders. Files that lie elsewhere are moved in time.
 type Holders struct {
@@ -42,6 +42,8 @@ type Holders struct {
 	sharedBefore []int64
 	cells        *cluster.Cells // nil unless it has trios
 	away         map[place]bool
+	striping     bool
+	unstriped    map[place]bool
 	onReturn     *Holders // as if the awaited nodes were back; nil if there are none
 	short        Shortage
 }
@@ -64,6 +66,7 @@ type draw struct {
 type place struct {
 	group  cluster.GroupID
 	window int64
+	stripe cluster.Stripe
 }
 
 // NewHolders prepares the answers for a topology.
@@ -84,17 +87,15 @@ func drawAfter(former *Holders, t *cluster.Topology) *draw {
 func holdersAfter(former *Holders, t *cluster.Topology) *Holders {
 	h := &Holders{draw: drawAfter(former, t), together: windowsTogether(t), sharedBefore: t.SharedBefore}
 	if CellCount(t) > 0 {
-		h.cells, h.away = t.Cells, map[place]bool{}
-		for _, w := range t.Cells.Away {
-			h.away[place{w.Group, w.Window}] = true
-		}
+		h.cells, h.away = t.Cells, placesOf(t.Cells.Away)
+		h.striping, h.unstriped = t.Has(cluster.Version8), placesOf(t.Cells.Unstriped)
 	}
 	h.active, h.exceptions = make([]bool, len(h.domain)), make(map[place][]cluster.NodeID, len(t.Exceptions))
 	for _, n := range h.nodes {
 		h.active[n] = true
 	}
 	for _, e := range t.Exceptions {
-		h.exceptions[place{e.Group, e.Window}] = e.Holders
+		h.exceptions[place{e.Group, e.Window, e.Stripe}] = e.Holders
 	}
 	if slices.ContainsFunc(t.Nodes, cluster.Node.IsAwaited) {
 		back := t.Next()
@@ -108,16 +109,27 @@ func holdersAfter(former *Holders, t *cluster.Topology) *Holders {
 	return h
 }
 
+func placesOf(windows []cluster.GroupWindow) map[place]bool {
+	places := map[place]bool{}
+	for _, w := range windows {
+		places[place{group: w.Group, window: w.Window}] = true
+	}
+	return places
+}
+
 // All returns the nodes that Of chooses from. Do not change it.
 func (h *Holders) All() []cluster.NodeID { return h.nodes }
 
 // byRule returns the active nodes, in different domains, that should hold a group's files for a window.
 // With too few domains, the copies span all that there are. While nodes are awaited, only they have stand-ins.
-func (h *Holders) byRule(group cluster.GroupID, window int64) []cluster.NodeID {
-	window = h.Pivot(window)
-	if h.cells != nil {
-		return h.inCell(group, window)
+func (h *Holders) byRule(at place) []cluster.NodeID {
+	if at.window = h.Pivot(at.window); at.stripe != 0 && h.isStriped(at) {
+		return h.inStripe(at)
 	}
+	if at.stripe = 0; h.cells != nil {
+		return h.inCell(at)
+	}
+	group, window := at.group, at.window
 	h.split.Do(h.drawSides)
 	phase := uint64(window) % cycle
 	if h.shared(group, window) {
@@ -126,7 +138,7 @@ func (h *Holders) byRule(group cluster.GroupID, window int64) []cluster.NodeID {
 	w := &h.windows[phase]
 	w.once.Do(func() { w.holders = h.place(phase) })
 	usual := w.holders[int(group)*h.copies:][:h.copies]
-	exception, ok := h.exceptions[place{group, window}]
+	exception, ok := h.exceptions[at]
 	if h.onReturn != nil {
 		exception, ok = h.onReturn.Of(group, window), true
 	}

@@ -36,7 +36,7 @@ func (h *Holders) beside(pivot int64) (pivots []int64) {
 // neighbours returns the holders of the spans beside a place, some of them more than once.
 func (h *Holders) neighbours(at place) (nodes []cluster.NodeID) {
 	for _, pivot := range h.beside(at.window) {
-		nodes = append(nodes, h.byRule(at.group, pivot)...)
+		nodes = append(nodes, h.byRule(place{group: at.group, window: pivot})...)
 	}
 	return nodes
 }
@@ -46,11 +46,14 @@ func (h *Holders) byPivot(shares []Share) (joined []Share) {
 	index := map[place]int{}
 	for _, s := range shares {
 		s.Window = h.Pivot(s.Window)
-		if at, seen := index[place{s.Group, s.Window}]; seen {
+		if at, seen := index[place{group: s.Group, window: s.Window}]; seen {
 			joined[at].Bytes += s.Bytes
+			for i, bytes := range s.Striped {
+				joined[at].Striped[i] += bytes
+			}
 			joined[at].Confining = joined[at].Confining || s.Confining
 		} else {
-			index[place{s.Group, s.Window}] = len(joined)
+			index[place{group: s.Group, window: s.Window}] = len(joined)
 			joined = append(joined, s)
 		}
 	}

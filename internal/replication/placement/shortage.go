@@ -23,7 +23,7 @@ func (l *Layout) Around(short Shortage) *Layout {
 
 // Of returns the nodes that should hold a group's new files for a window. For a file that exists, see Layout.Wanted.
 func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
-	return h.goRound(h.byRule(group, window), place{group, window}, nil, false)
+	return h.OfStripe(group, window, 0)
 }
 
 // goRound gives a stand-in to each holder that is short of space, unless it is among those that have the file already.
@@ -82,14 +82,17 @@ func (h *Holders) standIns(at place) (apart, neighbours []cluster.NodeID) {
 	at.window = h.Pivot(at.window)
 	side := uint64(at.window) & 1
 	if h.cells != nil {
-		side ^= uint64(at.group) & 1
+		side = sideInCell(at)
 	}
-	neighbours = h.neighbours(at)
+	if neighbours = h.neighbours(at); h.striping {
+		theirs := h.reach(at.group, 1-side)
+		neighbours = append(neighbours, slices.DeleteFunc(slices.Concat(theirs[:]...), func(n cluster.NodeID) bool { return !h.active[n] })...)
+	}
 	slices.Sort(neighbours)
 	neighbours = slices.Compact(neighbours)
 	sides, seed := h.sides[at.group], hash(uint64(at.group), uint64(at.window))
 	nodes := slices.Concat(rank(sides[side], seed, len(h.nodes)), rank(sides[1-side], seed, len(h.nodes)))
-	nodes = slices.DeleteFunc(nodes, func(n cluster.NodeID) bool { return slices.Contains(neighbours, n) })
+	nodes = except(nodes, neighbours)
 	turn := uint64(at.window) / 2 % uint64(len(neighbours))
 	return nodes, slices.Concat(neighbours[turn:], neighbours[:turn])
 }

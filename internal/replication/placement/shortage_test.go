@@ -34,7 +34,7 @@ func checkStandIns(t *testing.T, version cluster.Version, together int64) {
 				for group := range cluster.GroupID(16) {
 					repaired := func(window int64) []cluster.NodeID {
 						ref := &cluster.FileRef{ID: cluster.FileID{Group: group}, Holders: without(h.Of(group, window), short)}
-						return around.Wanted(ref, window, nil)
+						return around.Wanted(ref, window, cluster.Extent{}, nil)
 					}
 					for window := range int64(40) {
 						common := repaired(window)

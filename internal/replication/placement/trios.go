@@ -225,16 +225,26 @@ func seatGroups(old []uint16, places []int, groups int) []uint16 {
 // A busy group's nodes also leave their other groups to different neighbours. Each trio makes the same exchanges, so all
 // nodes have as many replicas.
 func sidesInCell(cells *cluster.Cells, domain domains, group cluster.GroupID, away bool) [2][]cluster.NodeID {
-	trio, seat := int(cells.TrioOf[group]), 0
-	for _, other := range cells.TrioOf[:group] {
-		if int(other) == trio {
-			seat++
-		}
-	}
+	trio := int(cells.TrioOf[group])
 	if away {
 		trio = awayTrio(trio, len(cells.Trios))
 	}
-	own, next := slices.Clone(cells.Trios[trio]), slices.Clone(cells.Trios[nextTrio(trio, len(cells.Trios))])
+	return exchanged(cells.Trios[trio], cells.Trios[nextTrio(trio, len(cells.Trios))], domain, seatOf(cells, group))
+}
+
+// seatOf returns a group's number among those of its trio.
+func seatOf(cells *cluster.Cells, group cluster.GroupID) (seat int) {
+	for _, other := range cells.TrioOf[:group] {
+		if other == cells.TrioOf[group] {
+			seat++
+		}
+	}
+	return seat
+}
+
+// exchanged returns two trios after the exchanges of a seat.
+func exchanged(own, next []cluster.NodeID, domain domains, seat int) [2][]cluster.NodeID {
+	own, next = slices.Clone(own), slices.Clone(next)
 	for i, n := range own { // nodes of one domain face each other
 		if j := slices.IndexFunc(next, func(m cluster.NodeID) bool { return domain[m] == domain[n] }); j >= 0 && domain[next[i]] != domain[n] {
 			next[i], next[j] = next[j], next[i]
@@ -250,32 +260,45 @@ func sidesInCell(cells *cluster.Cells, domain domains, group cluster.GroupID, aw
 	return [2][]cluster.NodeID{own, next}
 }
 
-// inCell returns the holders of a group's window. The stand-ins of one side are never those of the other.
-func (h *Holders) inCell(group cluster.GroupID, window int64) []cluster.NodeID {
-	pair, side := sidesInCell(h.cells, h.domain, group, h.away[place{group, window}]), (uint64(window)^uint64(group))&1
-	chosen := make([]cluster.NodeID, 0, h.copies)
-	take := func(nodes []cluster.NodeID) (enough bool) {
-		for len(chosen) < h.copies {
-			at := slices.IndexFunc(nodes, func(n cluster.NodeID) bool { return h.active[n] && h.fits(chosen, n) })
-			if at < 0 {
-				return false
-			}
-			chosen = append(chosen, nodes[at])
-		}
-		return true
-	}
-	wanted := slices.Concat(h.exceptions[place{group, window}], pair[side])
+// sideInCell returns the half of its cell on which a pivot lies.
+func sideInCell(at place) uint64 { return (uint64(at.window) ^ uint64(at.group)) & 1 }
+
+// inCell returns the holders of a group's pivot.
+func (h *Holders) inCell(at place) []cluster.NodeID {
 	if h.onReturn != nil {
-		wanted = h.onReturn.Of(group, window)
+		return h.withStandIns(at, h.onReturn.byRule(at))
 	}
-	if take(wanted) {
+	return h.withStandIns(at, slices.Concat(h.exceptions[at], sidesInCell(h.cells, h.domain, at.group, h.away[at])[sideInCell(at)]))
+}
+
+// take adds the first of some nodes that are active and fit, until there are enough.
+func (h *Holders) take(chosen, nodes []cluster.NodeID) []cluster.NodeID {
+	for chosen = slices.Grow(chosen, h.copies-len(chosen)); len(chosen) < h.copies; {
+		at := slices.IndexFunc(nodes, func(n cluster.NodeID) bool { return h.active[n] && h.fits(chosen, n) })
+		if at < 0 {
+			break
+		}
+		chosen = append(chosen, nodes[at])
+	}
+	return chosen
+}
+
+// withStandIns returns those of the wanted nodes that can serve, and others for the rest. The stand-ins of one side
+// are never the holders or the stand-ins of the other, while there are any others.
+func (h *Holders) withStandIns(at place, wanted []cluster.NodeID) []cluster.NodeID {
+	chosen := h.take(nil, wanted)
+	if len(chosen) == h.copies {
 		return chosen
 	}
 	h.split.Do(h.drawSides)
-	seed := hash(uint64(group), uint64(window))
-	outside := slices.DeleteFunc(rank(h.sides[group][side], seed, len(h.nodes)), func(n cluster.NodeID) bool { return slices.Contains(pair[1-side], n) })
-	if !take(append(wanted, outside...)) {
-		take(append(wanted, rank(h.nodes, seed, len(h.nodes))...))
+	side, seed := sideInCell(at), hash(uint64(at.group), uint64(at.window))+uint64(at.stripe)
+	opposite, outside := sidesInCell(h.cells, h.domain, at.group, h.away[at])[1-side], rank(h.sides[at.group][side], seed, len(h.nodes))
+	if h.striping {
+		ours, theirs := h.reach(at.group, side), h.reach(at.group, 1-side)
+		opposite, outside = slices.Concat(opposite, slices.Concat(theirs[:]...)), slices.Concat(outside, slices.Concat(ours[:]...))
+	}
+	if chosen = h.take(chosen, slices.Concat(wanted, except(outside, opposite))); len(chosen) < h.copies {
+		chosen = h.take(chosen, slices.Concat(wanted, rank(h.nodes, seed, len(h.nodes))))
 	}
 	return chosen
 }
@@ -296,26 +319,4 @@ func (p *planner) gather(id cluster.GroupID) bool {
 		}
 	}
 	return false
-}
-
-// recall ends the exceptions that the disks no longer need, so that their files return to their cells.
-func (b *balancer) recall() {
-	for _, s := range b.shares {
-		exception, ok := b.exceptions[s.place]
-		if !ok {
-			continue
-		}
-		now := b.Of(s.group, s.window)
-		delete(b.exceptions, s.place)
-		usual := b.Of(s.group, s.window)
-		b.exceptions[s.place] = exception
-		takers := slices.DeleteFunc(slices.Clone(usual), func(n cluster.NodeID) bool { return slices.Contains(now, n) })
-		if slices.ContainsFunc(takers, func(n cluster.NodeID) bool { return b.load[n]+s.bytes > evenEnough*b.mean }) {
-			continue
-		}
-		for i, from := range slices.DeleteFunc(now, func(n cluster.NodeID) bool { return slices.Contains(usual, n) }) {
-			b.move(s, from, takers[i])
-		}
-		delete(b.exceptions, s.place)
-	}
 }

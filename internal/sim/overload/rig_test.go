@@ -20,6 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 const nodes = 6
@@ -36,6 +37,7 @@ type rig struct {
 	blockedUntil map[[2]cluster.NodeID]time.Duration
 	serving      time.Duration // what HTTP takes of a core for each request
 	token        string        // see useNamedToken
+	homeTuning   home.Tuning
 }
 
 type server struct {
@@ -64,7 +66,11 @@ func simulateInCells(seed uint64, machines int, window time.Duration, main func(
 }
 
 func simulateAs(seed uint64, machines int, layOut func([]cluster.Node) *cluster.Topology, main func(*rig)) sim.Result {
-	r := &rig{running: map[*sim.Process]*server{}, cores: make([]*sim.Cores, machines)}
+	return new(rig).simulate(seed, machines, layOut, main)
+}
+
+func (r *rig) simulate(seed uint64, machines int, layOut func([]cluster.Node) *cluster.Topology, main func(*rig)) sim.Result {
+	r.running, r.cores = map[*sim.Process]*server{}, make([]*sim.Cores, machines)
 	return sim.Simulate(seed, r, func(f *sim.Fleet) {
 		members := make([]cluster.Node, machines)
 		for i := range members {
@@ -90,6 +96,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	n, err := node.Open(node.Config{
 		Runtime: p, Net: narrow{m.Net, p, r}, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: metrics,
 		Topology: r.topology, Create: m.Starts == 1, Memory: shares, Cores: 2, LogTuning: consensus.Tuning{Hinder: m.Hinder},
+		HomeTuning: r.homeTuning,
 	})
 	if err != nil {
 		return err

@@ -97,6 +97,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		if seed&spanning != 0 {
 			size = r.withSpans(size, seed)
 		}
+		if seed&striping != 0 {
+			size = withCells(size, seed)
+		}
 		r.homeTuning.FilePoints = max(r.homeTuning.FilePoints, size.filePoints)
 		r.homeTuning.FloorDelay = max(r.homeTuning.FloorDelay, size.floorDelay)
 		r.homeTuning.HubParts = size.hubParts
@@ -131,6 +134,9 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		}
 		if seed&spanning != 0 {
 			w.Main().Go(func() { r.watchSpans(size.release) })
+		}
+		if seed&striping != 0 {
+			w.Main().Go(r.watchStripes)
 		}
 		if seed&shuffling != 0 {
 			w.Main().Go(r.shuffleDevices)

@@ -39,7 +39,7 @@ func (s *Store) mergeOnce(ctx context.Context, m *manifest.Merge) ([]manifest.Bu
 	if slices.Contains(holders, s.cfg.Net.Self()) { // its result then travels nowhere
 		holders = slices.Insert(holders, 0, s.cfg.Net.Self())
 	}
-	node := s.cfg.Scatter.Peers.Rank(holders)[0]
+	node := s.cfg.Scatter.Peers.Rank(nearestInputs(m, holders))[0]
 	reply, err := mergeMethod.Call(ctx, s.cfg.Net, node, m)
 	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		s.cfg.Scatter.Peers.Failed(node)

@@ -51,7 +51,7 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 	}
 	for _, f := range elsewhere {
 		// A move copies files first and logs them later, so a copy that is where it belongs must stay.
-		if !slices.Contains(layout.Holders.Of(req.Group, f.Window), req.Node) {
+		if !slices.Contains(layout.Holders.OfStripe(req.Group, f.Window, layout.StripeOf(f.Ref, f.Window, f.Extent)), req.Node) {
 			reply.Surplus = append(reply.Surplus, *f.Ref)
 		}
 	}

@@ -61,9 +61,14 @@ func (r *replica) readTopology(ctx context.Context) error {
 // holdersFor returns the nodes on which a job is to store a file of a span. If the span has yet to leave all its
 // holders, the file joins it there, and they move together.
 func (r *replica) holdersFor(job uint64, span cluster.Span) []cluster.NodeID {
+	return r.stripeHoldersFor(job, span, 0)
+}
+
+// stripeHoldersFor is holdersFor for a slice that may have a stripe.
+func (r *replica) stripeHoldersFor(job uint64, span cluster.Span, stripe cluster.Stripe) []cluster.NodeID {
 	for {
 		l := r.svc.currentLayout()
-		if nodes := l.Beside(r.state.HoldersOf(span), r.group, span.Pivot()); r.countOn(job, l, nodes) {
+		if nodes := l.Beside(r.state.HoldersOf(span), r.group, span.Pivot(), stripe); r.countOn(job, l, nodes) {
 			return nodes
 		}
 	}

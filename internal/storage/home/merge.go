@@ -25,7 +25,7 @@ const (
 )
 
 // merge is the group's upkeep.Merger.
-func (r *replica) merge(ctx context.Context, merges []*manifest.Merge, points int64) error {
+func (r *replica) merge(ctx context.Context, merges []upkeep.Merge, points int64) error {
 	result, err := r.runJob(ctx, "compact", new(state.Begin), func(job uint64, _ []uint32) (state.Entry, error) {
 		return r.buildMerges(ctx, merges, points, &state.Compact{Job: job})
 	})
@@ -39,7 +39,7 @@ func (r *replica) merge(ctx context.Context, merges []*manifest.Merge, points in
 }
 
 // buildMerges completes the entry, or returns nil if the job is stale.
-func (r *replica) buildMerges(ctx context.Context, merges []*manifest.Merge, points int64, entry *state.Compact) (state.Entry, error) {
+func (r *replica) buildMerges(ctx context.Context, merges []upkeep.Merge, points int64, entry *state.Compact) (state.Entry, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.svc.Runtime.Go(func() { r.cancelOnceClosed(ctx, entry.Job, cancel) })
@@ -50,7 +50,7 @@ func (r *replica) buildMerges(ctx context.Context, merges []*manifest.Merge, poi
 				entry.Inputs = append(entry.Inputs, input.ID)
 			}
 		}
-		files, err := r.buildMerge(ctx, merge, points)
+		files, err := r.buildMerge(ctx, merge.Merge, merge.Stripe, points)
 		if !r.isOpen(entry.Job) {
 			return nil, nil
 		}
@@ -63,8 +63,8 @@ func (r *replica) buildMerges(ctx context.Context, merges []*manifest.Merge, poi
 	return entry, nil
 }
 
-func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, points int64) ([]manifest.Built, error) {
-	merge.Holders = r.holdersFor(merge.Job, merge.Into())
+func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, stripe cluster.Stripe, points int64) ([]manifest.Built, error) {
+	merge.Holders = r.stripeHoldersFor(merge.Job, merge.Into(), stripe)
 	merge.Copies, merge.MaxPoints = r.svc.currentLayout().DurableCopies(), r.svc.Tuning.FilePoints
 	merge.Format = r.svc.sliceFormat()
 	if len(merge.Holders) < merge.Copies {

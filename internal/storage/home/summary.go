@@ -62,7 +62,7 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 		isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking[f.Ref.ID], node) }
 		if l.ActiveCopies(f.Ref) < min(cluster.Copies, l.Members) || slices.ContainsFunc(f.Ref.Holders, isLacking) || unconfirmed[f.Ref.ID] {
 			sum.ShortFiles++
-		} else if l.Bare(f.Ref, l.Wanted(f.Ref, f.Window, nil)) != nil {
+		} else if l.Bare(f.Ref, l.Wanted(f.Ref, f.Window, f.Extent, nil)) != nil {
 			sum.CrowdedFiles++
 		}
 	}

@@ -27,7 +27,7 @@ const (
 // So do offloaded slices, and the copy of its state, whose size keeps changing. Slices count without the devices that have left the group.
 func (l *Leader) Weigh() *Weights {
 	layout, group, s, lacking := l.Layout(), l.Group, l.State, l.Lacking.Files(l.Runtime.Now())
-	bytes, w := map[int64]int64{}, new(Weights)
+	bytes, striped, w := map[int64]int64{}, map[int64][cluster.Stripes]int64{}, new(Weights)
 	if int(group) < len(layout.SharedBefore) {
 		if window, found := s.OneSided(layout.SharedBefore[group]); found {
 			w.Apart = []int64{window}
@@ -44,6 +44,11 @@ func (l *Leader) Weigh() *Weights {
 			size = 0
 		}
 		bytes[f.Window] += size
+		if stripe := layout.StripeOf(f.Ref, f.Window, f.Extent); stripe != 0 {
+			of := striped[f.Window]
+			of[stripe-1] += size
+			striped[f.Window] = of
+		}
 	}
 	if !w.Moving {
 		w.Confining = l.confining(layout)
@@ -51,6 +56,9 @@ func (l *Leader) Weigh() *Weights {
 	w.Windows = slices.Sorted(maps.Keys(bytes))
 	for _, window := range w.Windows {
 		w.Bytes = append(w.Bytes, int64(staying*float64(bytes[window])))
+		for i := 0; i < cluster.Stripes && len(striped) > 0; i++ {
+			w.Striped = append(w.Striped, int64(staying*float64(striped[window][i])))
+		}
 	}
 	return w
 }
@@ -110,6 +118,7 @@ func weighAll(ctx context.Context, cfg Config, groups int) (all []placement.Shar
 				Group: group, Window: w.Windows[i], Bytes: w.Bytes[i],
 				Apart: slices.Contains(w.Apart, w.Windows[i]), Confining: slices.Contains(w.Confining, w.Windows[i]),
 			})
+			copy(shares[g][i].Striped[:], w.Striped[min(len(w.Striped), i*cluster.Stripes):])
 		}
 		if w.Moving {
 			unsettled.Store(true)

@@ -33,7 +33,7 @@ type Leader struct {
 
 // Misplaced reports whether a file's holders differ from those that the layout wants.
 func Misplaced(l *placement.Layout, f state.FileInfo, lacking map[cluster.FileID][]cluster.NodeID) bool {
-	want := l.Wanted(f.Ref, f.Window, lacking[f.Ref.ID])
+	want := l.Wanted(f.Ref, f.Window, f.Extent, lacking[f.Ref.ID])
 	return len(want) != len(f.Ref.Holders) || slices.ContainsFunc(want, func(n cluster.NodeID) bool { return !slices.Contains(f.Ref.Holders, n) })
 }
 

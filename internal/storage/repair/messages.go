@@ -73,6 +73,8 @@ type Weights struct {
 	Apart []int64
 	// Confining has windows that must change their cell, as a long series lies whole on one of their holders.
 	Confining []int64
+	// Striped has, for each window, the bytes of each of its stripes. It may be empty.
+	Striped []int64
 }
 
 type censusRequest struct {

@@ -749,8 +749,8 @@ func (z ReleaseRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Weights) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
 	for za0001 := range z.Windows {
 		o = msgp.AppendInt64(o, z.Windows[za0001])
@@ -767,6 +767,10 @@ func (z *Weights) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Confining)))
 	for za0004 := range z.Confining {
 		o = msgp.AppendInt64(o, z.Confining[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Striped)))
+	for za0005 := range z.Striped {
+		o = msgp.AppendInt64(o, z.Striped[za0005])
 	}
 	return
 }
@@ -872,6 +876,27 @@ func (z *Weights) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Striped")
+			return
+		}
+		if cap(z.Striped) >= int(zb0006) {
+			z.Striped = (z.Striped)[:zb0006]
+		} else {
+			z.Striped = make([]int64, zb0006)
+		}
+		for za0005 := range z.Striped {
+			z.Striped[za0005], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Striped", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -886,7 +911,7 @@ func (z *Weights) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Weights) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Windows) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Bytes) * (msgp.Int64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Apart) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Confining) * (msgp.Int64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Windows) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Bytes) * (msgp.Int64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Apart) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Confining) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Striped) * (msgp.Int64Size))
 	return
 }
 

@@ -142,7 +142,7 @@ func (p *pass) inOrder(files []state.FileInfo) (misplaced []state.FileInfo) {
 func (p *pass) leavingAllHolders(files []state.FileInfo) map[cluster.FileID]bool {
 	leaving := map[cluster.FileID]bool{}
 	for _, f := range files {
-		wanted := p.layout.Wanted(f.Ref, f.Window, p.lacking[f.Ref.ID])
+		wanted := p.layout.Wanted(f.Ref, f.Window, f.Extent, p.lacking[f.Ref.ID])
 		keepsOne := slices.ContainsFunc(wanted, func(n cluster.NodeID) bool { return slices.Contains(f.Ref.Holders, n) })
 		isShort := copiesOf(p.layout, f.Ref, p.lacking) < len(wanted)
 		if !keepsOne && !isShort && !f.Ref.Offloaded() && f.Ref.ID.Kind() == cluster.SliceFile {
@@ -159,7 +159,7 @@ func (p *pass) move(ctx context.Context, f state.FileInfo) ([]cluster.NodeID, er
 	}
 	l, source := p.layout, *f.Ref
 	source.Holders = p.Lacking.Sources(f.Ref, p.Runtime.Now())
-	wanted := l.Wanted(f.Ref, f.Window, p.lacking[f.Ref.ID])
+	wanted := l.Wanted(f.Ref, f.Window, f.Extent, p.lacking[f.Ref.ID])
 	if f.Ref.Offloaded() { // its holders need no copies
 		return wanted, nil
 	}
@@ -181,17 +181,17 @@ func (m *Mover) handOverLost(ctx context.Context, l *placement.Layout, files []s
 		lacking  = m.Lacking.Files(m.Runtime.Now())
 		draining = func(n cluster.NodeID) bool { return l.Node(n).State == cluster.Draining }
 		suspects []cluster.FileRef
-		windows  = map[cluster.FileID]int64{}
+		infos    = map[cluster.FileID]state.FileInfo{}
 	)
 	for _, f := range files {
 		if slices.ContainsFunc(f.Ref.Holders, draining) && len(lacking[f.Ref.ID]) >= l.ActiveCopies(f.Ref) {
-			suspects, windows[f.Ref.ID] = append(suspects, *f.Ref), f.Window
+			suspects, infos[f.Ref.ID] = append(suspects, *f.Ref), f
 		}
 	}
 	for lost := range slices.Chunk(search{m.Runtime, m.Store, l.Topology}.lost(ctx, suspects), moveFiles) {
 		for i, ref := range lost {
-			holders := slices.DeleteFunc(slices.Clone(ref.Holders), draining)
-			for _, node := range l.Holders.Of(m.Group, windows[ref.ID]) {
+			f, holders := infos[ref.ID], slices.DeleteFunc(slices.Clone(ref.Holders), draining)
+			for _, node := range l.Holders.OfStripe(m.Group, f.Window, l.StripeOf(f.Ref, f.Window, f.Extent)) {
 				if len(holders) < len(ref.Holders) && !slices.Contains(holders, node) {
 					holders = append(holders, node)
 				}

@@ -19,7 +19,7 @@ func (l Leader) Owed(files []state.FileInfo, voters, tight []cluster.NodeID) (no
 		if !f.Live || f.Ref.Offloaded() || len(lacking[f.Ref.ID]) >= layout.ActiveCopies(f.Ref) {
 			continue
 		}
-		wanted := layout.Wanted(f.Ref, f.Window, lacking[f.Ref.ID])
+		wanted := layout.Wanted(f.Ref, f.Window, f.Extent, lacking[f.Ref.ID])
 		nodes = append(nodes, owedFile(layout, f.Ref, wanted, tight)...)
 		if !anyOf(wanted, tight) {
 			bare = append(bare, layout.Bare(f.Ref, wanted)...)

@@ -31,7 +31,8 @@ func (f *file) isSlice() bool { return f.ref.ID.Kind() == cluster.SliceFile }
 func (f *file) span() cluster.Span { return f.ref.SpanAt(f.window) }
 
 func (f *file) info() FileInfo {
-	return FileInfo{f.ref, f.window, f.points, f.live(), f.last, int64(f.longest), f.From, f.Added}
+	extent := cluster.Extent{First: f.first, Last: f.last, FirstSeries: f.firstSeries, LastSeries: f.lastSeries}
+	return FileInfo{f.ref, f.window, f.points, f.live(), f.last, int64(f.longest), f.From, f.Added, extent}
 }
 
 // fileList is the group's files.
@@ -318,6 +319,7 @@ type FileInfo struct {
 	Last        int64 // the time of its latest point
 	LongestRun  int64
 	From, Added uint64 // as in Lifetime
+	Extent      cluster.Extent
 }
 
 // Span returns the windows within which a slice lies.

@@ -23,7 +23,7 @@ const noWindow = math.MaxInt64
 var ErrStale = errors.New("the merge is stale")
 
 // Merger does some merges of so many points as one job, which replaces all their inputs.
-type Merger func(ctx context.Context, merges []*manifest.Merge, points int64) error
+type Merger func(ctx context.Context, merges []Merge, points int64) error
 
 // Scheduler keeps one group's files in shape while this node leads it. Due and Dispatch are called one at a time.
 type Scheduler struct {
@@ -199,13 +199,15 @@ func (s *Scheduler) run(ctx context.Context, t *task, unhurried bool) error {
 	if err != nil {
 		return err
 	}
+	var striped []Merge
 	for _, m := range merges {
 		m.Sift, m.Long, m.Gainless = t.tiers, unhurried, !t.frees
 		if unhurried && s.idle() && !s.loading() {
 			m.Cores = s.Cores / 2 // the others are for live writes
 		}
+		striped = append(striped, byStripe(s.Layout(), m, t.files, int64(s.FilePoints))...)
 	}
-	return s.merge(ctx, merges, pointsOf(t.files))
+	return s.merge(ctx, striped, pointsOf(t.files))
 }
 
 func (s *Scheduler) mergesOf(t *task) ([]*manifest.Merge, error) {

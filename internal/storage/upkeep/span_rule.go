@@ -33,6 +33,7 @@ type spanRule struct {
 	calm       uint64 // a slice whose Added is later may be part of a load that goes on
 	keepNanos  func(series uint32) int64
 	holders    func(window int64) []cluster.NodeID
+	striped    func(*file) bool
 }
 
 // spanned is a slice as the rule sees it.
@@ -284,6 +285,9 @@ func (s *survey) keepSpread(job *respan, within []spanned) {
 	risks := map[uint32]uint8{} // those that lack a run of the series now, and would gain it
 	for _, f := range within {
 		lacking := all &^ sharedWith(f)
+		if job.span.Length > cluster.SpanStep && s.striped(f.file) { // it has left two of those holders, and the other parts may have others
+			lacking |= all &^ sideBit
+		}
 		for run := range f.runs {
 			if lacking != 0 && job.lengths[run.Series] != 0 {
 				risks[run.Series] |= lacking

@@ -39,6 +39,7 @@ func newShelf(t *testing.T, nodes int, now int64) *shelf {
 		sliceNanos: testSliceNanos, now: now, offloaded: math.MinInt64, runPoints: 256, jobPoints: 16 * s.filePoints, calm: math.MaxUint64,
 		keepNanos: func(series uint32) int64 { return s.keeps[series] },
 		holders:   func(window int64) []cluster.NodeID { return holders.Of(3, window) },
+		striped:   func(*file) bool { return false },
 	}
 	return s
 }

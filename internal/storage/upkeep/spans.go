@@ -118,6 +118,7 @@ func (s *Scheduler) observeSpans() {
 		sliceNanos: l.SliceNanos, now: cluster.WindowOf(wall, l.SliceNanos), offloaded: math.MinInt64,
 		runPoints: min(mostSpanPoints, int64(s.FilePoints)), jobPoints: policy{filePoints: int64(s.FilePoints)}.blockPoints(),
 		keepNanos: s.state.KeepNanos, holders: func(window int64) []cluster.NodeID { return l.Holders.Of(s.group, window) },
+		striped: func(f *file) bool { return l.StripeOf(f.Ref, f.Window, f.Extent) != 0 },
 	}
 	grounds := sp.grounds
 	grounds.enabled, grounds.members, grounds.offloadAfter = true, min(placement.Members(l.Topology), 2*cluster.Copies), -1
