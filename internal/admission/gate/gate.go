@@ -50,7 +50,7 @@ type flow struct {
 	held    int64
 	address *admission.Shared[int64]
 	long    *admission.Shared[int64] // if its class is
-	waiters []*waiter // oldest first
+	waiters []*waiter                // oldest first
 }
 
 type waiter struct {
