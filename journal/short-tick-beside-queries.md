@@ -30,6 +30,7 @@ Dashboards may have become slower by a millisecond at the median, and by 10 to 3
 
 A round costs a node about 2 ms, and 1 more for each peer. **A busy node asks for the tick at which that is an eighth of its cores**, but for at least 24 ms, and at least as long as its covers take.
 It still asks for 96 ms if it takes batches, or its line stands. Then nobody would notice the shorter wait.
+Posts of 800 points from the large target's turbines counted as [batches](tick-for-batches.md), and waited 120 ms beside 60 idle cores. So over 330 live posts a second at one gateway are now a fleet, whatever their size. That has run only in the simulation.
 
 | Option | Verdict |
 |---|---|
@@ -92,6 +93,7 @@ Timers show just what delays a leader, which is the wait of a thread that wakes.
 On a host that withheld half of all time, the slowed node's timers were 17 ms late and its peers' 5 to 6, and its bundles took twice as long. The hand-over itself has been seen only in the simulation.
 
 The node says so in the field of its pulse that 0.7.0 reads as "wants no lead". A node that tells no lateness is not compared with, so this needs no cluster version.
+At first the verdict faded by beats, so an idle node kept it for minutes. The simulation of the logs found that, by its stuttering nodes.
 Posts whose gateway is the slow node still wait for it.
 
 ## A lone node's mark

@@ -23,3 +23,4 @@ mutant sluggish-regains net/liveness/pulses.go ' || ps.lateness.sluggish' '' ./i
 mutant all-sluggish net/liveness/sluggish.go '+2*others[len(others)/2]' '' ./internal/sim/overload -run AllSluggish
 mutant cut-for-each-gateway gateway/write/trip.go 'ofTick(parcels))' 'uncovered(parcels))' ./internal/sim/overload -run ShareOneCut
 mutant sync-for-each-leader storage/home/bundle_count.go 's.Host.BeginTick(wait)' '' ./internal/sim/overload -run ShareOneSync
+mutant fleet-as-batches gateway/write/pace.go 'fleetPosts = 32' 'fleetPosts = 1 << 30' ./internal/sim/overload -run AFleetOfLargePosts

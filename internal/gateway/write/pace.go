@@ -38,6 +38,8 @@ const (
 	liveCrowd, smallPoints = 8, 1024
 	// Collectors send batchPoints or more at once. The sizes of posts are remembered for about batchSpan.
 	batchPoints, batchSpan = 500, time.Second
+	// With fleetPosts live ones in the longest tick, large posts are those of many devices, and worth the rounds of a short tick.
+	fleetPosts = 32
 )
 
 const longAgo = time.Duration(math.MinInt64 / 2)
@@ -97,9 +99,10 @@ func (c *pacer) begin(p *Post, every, now time.Duration, wall int64) bool {
 	return c.took >= slow
 }
 
-// takesBatches reports whether most posts are large, and enough of those come to share the longest tick.
+// takesBatches reports whether most posts are large, and enough of those come to share the longest tick, but no fleet.
 func (c *pacer) takesBatches(now time.Duration) bool {
-	return c.large.within(tick, now) > 0 && c.large.within(batchSpan, now) > c.small.within(batchSpan, now)
+	return c.large.within(tick, now) > 0 && c.large.within(batchSpan, now) > c.small.within(batchSpan, now) &&
+		c.comingLive.within(tick, now) < fleetPosts
 }
 
 func (c *pacer) end(p *Post, stored bool, now time.Duration) {

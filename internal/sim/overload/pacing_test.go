@@ -103,6 +103,19 @@ func TestTheTickIsLongestWhileMostPostsAreBatches(t *testing.T) {
 	})
 }
 
+func TestAFleetOfLargePostsKeepsAShortTick(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 6, func(r *rig) {
+			r.gateways = r.gateways[:1]
+			r.offer(3*time.Second, r.batches(500))
+			if tick := r.running[r.Machines[0].Process].Control.Tick(); tick > busyTick {
+				r.World.Failf("the tick is %v", tick)
+			}
+		})
+	})
+}
+
 func TestTheGatewaysOfATickShareOneCut(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
