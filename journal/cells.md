@@ -1,5 +1,5 @@
 # Cells: placing devices by a label
-Status: current. [placement.md](../docs/internals/placement.md) has the rules. This replaces the section on cells in [formats-of-version-5](formats-of-version-5.md).
+Status: current. [placement.md](../docs/internals/placement.md) has the rules, and [stripes](stripes.md) have since taken history beyond its cell. This replaces the section on cells in [formats-of-version-5](formats-of-version-5.md).
 
 ## The problem
 

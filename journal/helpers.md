@@ -1,7 +1,7 @@
 # Helpers for a popular farm
 
 **Taken out before any release.** In a rush, other nodes sampled a cell's series from pages that they read at its holders. That won on one host, and [lost at full size](#why-it-was-taken-out).
-A series is sampled by its holders, or by a gateway that has a copy. So a farm's burst still queues in its own cell.
+A series is sampled by its holders, or by a gateway that has a copy. [Stripes](stripes.md) have since put holders in other cells.
 
 ## The problem
 

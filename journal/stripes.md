@@ -29,7 +29,19 @@ The cell is not even the bound. Four weeks lie on three nodes, and 94% of the ta
 | Two spans: in the cell | 1,223 to 1,251; 6 to 7% | 1,939 to 2,096; 40 to 44% | 1,756 to 2,231; 76 to 79% | 3.3 |
 | **In stripes** | 242 to 282; 0 | 409 to 1,038; 0 to 1% | 1,179 to 1,219; 36 to 48% | 1.2 |
 
-The limits of the last column are 2 for nine nodes, and 1 for 18. A board took the same CPU time in both layouts.
+The limits of the last column are 2 for nine nodes, and 1 for 18. A board took the same CPU time in both layouts. Calmer boards had opened the slices first.
+
+**At full size,** the large target ran once with stripes and once with [excerpts](excerpts.md), on the same machines. No dashboard of 32,502 failed with stripes, and 1,707 checked series were exact.
+
+| Healthy; healthy; a node paused | Excerpts | **Stripes** |
+|---|---|---|
+| p99 of the worst class, ms | 2,100; 4,000; 5,100 | 1,600; 2,500; 2,300 |
+| p99 of an hour's boards, ms | 230; 270; 270 | 1,100; 1,400; 770 |
+| The slowest 1%'s queue for cores, ms | 819; 1,811; 2,793 | 8; 13; 23 |
+| Their encoding and sending, ms | 60; 83; 74 | 1,180; 1,854; 712 |
+| Busiest node in the burst, over the mean | 1.91; 2.00; 2.02 | 1.55; 1.52; 1.64 |
+
+So the cell no longer queues, but **the target of 1,000 ms is still missed**. The slowest boards of every class now wait to be sent, and we put that down to the generators' links, which a quicker cluster fills. One generator's p99 was 2,500 ms, and the other six had 440 to 1,000.
 
 ## What it costs
 

@@ -9,7 +9,7 @@ In the simulation, six nodes of 18 are full, and 197 of 511 boards are refused w
 
 **Cause.** A series is sampled by its holders, or by a gateway that has a copy. A farm's holders are all in its cell, and copies come only after hundreds of long charts.
 
-**Fix.** None. [Helpers](../helpers.md) that read the holders' pages were built and taken out, since sending a page costs nearly as much as sampling it.
-Standing copies on the disks of idle cells could work, and would be a new kind of holder. Charts on the grid read far less.
+**Fix.** In part. [Stripes](../stripes.md) put a farm's finished slices in three cells, and with them the large target's burst no longer queues.
+The last day or two of a live series still lie in the cell, and so do sparse series until they merge into spans of 16 windows. [Helpers](../helpers.md) and [excerpts](../excerpts.md) could have spread those, and both lost at full size.
 
-**Tests.** `TestABurstOnOneFarmIsNotRefusedWhileMostNodesIdle` is expected to fail. It counts refusals and idle nodes in the simulation.
+**Tests.** `TestABurstOnOneFarmsHistoryIsSharedByThreeCells` has what is fixed. `TestABurstOnOneFarmIsNotRefusedWhileMostNodesIdle` has sparse series that were just sealed, and is expected to fail. It counts refusals and idle nodes in the simulation.
