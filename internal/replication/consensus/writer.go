@@ -20,7 +20,7 @@ type writer struct {
 	queued   sched.Signal
 	hold     hold
 	released sched.Signal // from that
-	busy     bool // in a write, since began
+	busy     bool         // in a write, since began
 	began    time.Duration
 	took     time.Duration // by the last write
 	tookTill time.Duration // when took stops saying anything about the disk
