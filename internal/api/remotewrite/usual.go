@@ -74,9 +74,6 @@ func (d *Decoder) cutLabels(data []byte) (name, others, rest []byte) {
 		if len(more) > 0 {
 			return nil, nil, nil
 		}
-		if last := d.lastDevice; last != nil && int(last.length) < len(rest) && rest[last.length] != labelsTag && d.is(last, rest[:last.length]) {
-			return name, rest[:last.length], rest[last.length:]
-		}
 		others = rest
 		for next := rest; next != nil; _, next = cutField(next, labelsTag) {
 			rest = next
