@@ -106,6 +106,8 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [one-loop](one-loop.md) | One loop for a node's rounds would still cost 5 to 9 ms a round. Not built |
 | [reused-segments](reused-segments.md) | The log writes over its old segments, with a key in each checksum |
 | [checkpoints-after-seals](checkpoints-after-seals.md) | Heads count eight times, so a checkpoint follows a seal |
+| [frozen-states](frozen-states.md) | Checkpoints, audits and tables of runs are made beside the log |
+| [sorting-by-counting](sorting-by-counting.md) | From a request's text to its parts, without linked lists |
 | [collectors](collectors.md) | Ask for each head ahead of its point, and read a part once |
 | [backfill-checks](backfill-checks.md) | Rule out absent times before reading files |
 | [backfill](backfill.md) | A short tick for small writes that are behind, and no side files for passing slices |
