@@ -21,7 +21,7 @@ A backfill of `scada` took 1,839 ns a point against 1,809 in 0.6.1, in one run e
 | A part's posts are found from its devices' visits, where all its points were sorted again. That is needed when parts land apart | Landing | 36; 26; 25 | 1 |
 | The scanner asks for the text a kilobyte ahead, since a post has left the cache by its tick | Parsing | 78; 52; 45 | 53; 39; 44 |
 
-These have reading and splitting together, as the least of nine runs, since the host made runs differ threefold. The medians gain as much or more, but for remote write of `mixed` and `scada`, whose medians gain 6 and 1%.
+These have reading and splitting together, as the least of nine runs, since the host made runs differ threefold. The medians gain 10 to 31% for posts, 6 to 20 for collectors, 1 to 34 for remote write and 24 to 34 for Arrow.
 
 | ns a point | Before | After |
 |---|---|---|
