@@ -31,7 +31,7 @@ The cell is not even the bound. Four weeks lie on three nodes, and 94% of the ta
 
 The limits of the last column are 2 for nine nodes, and 1 for 18. A board took the same CPU time in both layouts. Calmer boards had opened the slices first.
 
-**At full size,** the large target ran once with stripes and once with [excerpts](excerpts.md), on the same machines. No dashboard of 32,502 failed with stripes, and 1,707 checked series were exact.
+**At full size,** the large target ran once with stripes and once with [excerpts](excerpts.md). The generators were the same, and the nodes' machines were not. No dashboard of 32,502 failed with stripes, and 1,707 checked series were exact.
 
 | Healthy; healthy; a node paused | Excerpts | **Stripes** |
 |---|---|---|
