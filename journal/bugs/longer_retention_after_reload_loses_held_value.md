@@ -12,7 +12,9 @@ State: partly fixed
 The tester's model then lost a value in 2 of 180 cases, both because that earlier one lay in the kept time too, and so did not wait. It now does, if it is the last point of its lost span.
 It takes the logged one's place only once that point is surely back, which the bounds of a run around it do not show. A third case had a restore displace the logged value by one whose point was stored, and that is now left out.
 
-**Still open.** If the later point is not loaded again, the earlier one leaves no value when it expires. No wrong one holds. [lost-spans](../lost-spans.md#what-it-cannot-do) says why.
+**Still open.** If the later point is not loaded again, the earlier one leaves no value when it expires. [lost-spans](../lost-spans.md#what-it-cannot-do) says why.
+
+Nor does that point end a value of another kind until it is purged, and so enters the record of lost spans. The tester's model showed that once, with a text that a replacement had brought for its very time. That case has no test.
 
 The same model finds no value after an upgrade from 0.7.0 and a longer rule, where an earlier one should hold up to a later spared value. That release kept no record of the points between the two, so any time there may have had one.
 

@@ -18,6 +18,7 @@ The tester's model then showed that a delete skipped a device with only lost poi
 A field spares only one marker, so a value still held across a second span, or beside a written marker. A series now logs the start of every such span as an end, and that marker has gone. So has the one that ended a spared value there, for which the tester's model had seen a value dropped.
 Ends come with a scan's plan, as one more series that ends values, so no worker needed a change. They are worked out when the log is applied, since the bounds of runs that they rest on change with merges, and a snapshot's answers must not.
 At first a plan with only ends billed a series, so the gateway took it for a dropped one and asked again until its timeout. The tester's model found that in one run of ten.
+It then showed that lost points before the cut-off need ends too, if the field's marker lies at a later one in the kept time.
 A logged value takes 24 more bytes, and an end 8. We did not write real markers: a replacement of the lost points would have left those in place.
 
 **Still open.** A value that is stored inside a lost span holds across the rest of it, up to its last point at most. The span does not keep its points' times, and nothing tells one such point from a whole history that is loaded again.

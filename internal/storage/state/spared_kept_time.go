@@ -41,8 +41,10 @@ func (s *State) endsOf(r *record, kinds []*record) (ends []int64) {
 	hasValueIn := func(first, last int64) bool {
 		return s.sparings.now(r.id).Value.Within(first, last) || s.mayStoreNow(r, max(first, s.purgeFrom(r)), last)
 	}
-	for i := 0; i < len(kinds) && !series.IsStale(r.name); i++ {
-		for _, span := range s.lostInKeptTime(kinds[i]) {
+	// The field's marker lies at its last lost point. If that is in the kept time, those before the cut-off need ends too.
+	isNeeded := !series.IsStale(r.name) && slices.ContainsFunc(kinds, func(kind *record) bool { return len(s.lostInKeptTime(kind)) > 0 })
+	for i := 0; i < len(kinds) && isNeeded; i++ {
+		for _, span := range s.lostNow(kinds[i]).Undeleted {
 			t := span.First
 			if t == math.MinInt64 || !hasValueIn(math.MinInt64, t) || s.isBack(kinds[i], span) {
 				continue

@@ -217,6 +217,14 @@ func TestAValueWhosePointIsStoredDisplacesNone(t *testing.T) {
 	x.wantLogged(mode, valueAtTime(20))
 }
 
+func TestALostPointBeforeTheCutOffEndsAValueThoughALaterOneIsInTheKeptTime(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.keepFrom(65)
+	x.apply(&Bestow{Checked: x.s.Applied, Lost: []retention.Lost{retention.Lost{Series: mode}.With(retention.Spans{pointAtTime(60), pointAtTime(70)})}})
+	x.bring(mode, 50, 50)
+	x.wantEnds(mode, 60, 70)
+}
+
 // Nothing tells it from a span whose points are all back.
 func TestAPointThatIsStoredAmongLostOnesEndsAtTheNext(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
