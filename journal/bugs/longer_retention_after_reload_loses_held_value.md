@@ -14,7 +14,7 @@ It takes the logged one's place only once that point is surely back, which the b
 
 **Still open.** If the later point is not loaded again, the earlier one leaves no value when it expires. [lost-spans](../lost-spans.md#what-it-cannot-do) says why.
 
-Nor does that point end a value of another kind until it is purged, and so enters the record of lost spans. The tester's model showed that once, with a text that a replacement had brought for its very time. That case has no test.
+Nor does that point end a value of another kind until it is purged, and so enters the record of lost spans. The tester's model showed that once, with a text that a replacement had brought for its very time. `TestAPointThatExpiresBehindALoggedValueEndsOneOfAnotherKind` is expected to fail.
 
 The same model finds no value after an upgrade from 0.7.0 and a longer rule, where an earlier one should hold up to a later spared value. That release kept no record of the points between the two, so any time there may have had one.
 

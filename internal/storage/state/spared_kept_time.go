@@ -98,6 +98,9 @@ func (s *State) isBack(r *record, span retention.Span) bool {
 	if value := s.sparings.now(r.id).Value; value.Within(span.First, span.First) && !isStandIn(r, value) {
 		return true
 	}
+	if span.Last < s.purgeFrom(r) { // whatever is left there only waits for its purge
+		return false
+	}
 	if s.lostNow(r).Spans.Meets(span.First-1, span.First-1) {
 		return s.mayStoreNow(r, span.First, span.Last)
 	}

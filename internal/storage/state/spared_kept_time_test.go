@@ -225,6 +225,23 @@ func TestALostPointBeforeTheCutOffEndsAValueThoughALaterOneIsInTheKeptTime(t *te
 	x.wantEnds(mode, 60, 70)
 }
 
+// The numbers' logged value lies in the kept time, so the one that expires leaves none.
+func TestAPointThatExpiresBehindALoggedValueEndsOneOfAnotherKind(t *testing.T) {
+	x, mode := newExpiring(t, true), fieldOf("mode")
+	x.bring(mode, 70, 70)
+	x.write(mode, false, 50)
+	x.bring(mode.Text(), 40, 40)
+	x.keepFrom(65)
+	var shown error
+	if !slices.Contains(x.s.sparings.now(x.s.index.find(mode.Text()).id).Ends, 50) {
+		shown = errors.New("the text holds until the number is purged")
+	}
+	found := Found{Series: x.s.index.find(mode).id, Before: 65, Value: valueAtTime(70), Lost: retention.Lost{}.With(retention.Spans{pointAtTime(50)})}
+	x.apply(&Spare{Checked: x.s.Applied, Found: []Found{found}, Spans: true})
+	x.wantEnds(mode.Text(), 50)
+	knownbug.Expect(t, "longer_retention_after_reload_loses_held_value", shown, "the text holds until the number is purged")
+}
+
 // Nothing tells it from a span whose points are all back.
 func TestAPointThatIsStoredAmongLostOnesEndsAtTheNext(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
