@@ -176,6 +176,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [transport](transport.md) | Our own frames, after measuring three libraries |
 | [shared-connections](shared-connections.md) | One connection for all calls to a node, so that giving up costs no handshake |
 | [slow-links-and-nodes](slow-links-and-nodes.md) | Send lost packets again after 50 ms; shun a node whose answers are held up far longer than the others' |
+| [slow-machines](slow-machines.md) | Choose copies by measured speed, and hedge by the usual time of calls of a size |
 | [libraries](libraries.md) | What we took, and what we wrote |
 | [fewest-nodes](fewest-nodes.md) | Cover a round with the fewest nodes |
 | [cells](cells.md) | Cells: placing devices by a label |

@@ -1,5 +1,5 @@
 # Telling a paused node from a busy one, and refusing early
-Status: replaced by [one-load-control](one-load-control.md), and then by [one-rule](one-rule.md). Its pings and its allowance of hedges still stand.
+Status: replaced by [one-load-control](one-load-control.md), and then by [one-rule](one-rule.md). Its pings still stand, and [slow-machines](slow-machines.md) has the hedges.
 
 ## The problem
 
