@@ -49,6 +49,21 @@ func (r *rig) mayList(path string) bool {
 	return slices.ContainsFunc(list.Files, func(f state.FileInfo) bool { return strings.Contains(path, "/"+f.Ref.ID.String()+"-") })
 }
 
+// listedSlices returns a function that reports whether any running replica lists the slice at a path now.
+func (r *rig) listedSlices() func(path string) bool {
+	ids := map[string]bool{}
+	for _, m := range r.Machines {
+		n := r.nodes[m.Process]
+		for group := 0; n != nil && group < len(r.topology().Groups); group++ {
+			list, _ := n.Home.LocalFiles(cluster.GroupID(group), math.MaxUint64)
+			for _, f := range list.Files {
+				ids[f.Ref.ID.String()] = true
+			}
+		}
+	}
+	return func(path string) bool { return ids[path[strings.LastIndex(path, "/")+1:strings.LastIndex(path, "-")]] }
+}
+
 func (r *rig) awaitCopies(paths []string, want int) {
 	r.Await(recoveryLimit, func() error {
 		if fewest := r.fewestCopies(paths); fewest < want {
@@ -209,7 +224,8 @@ func restoresTheFewestCopiesFirst(t *testing.T, size shape) {
 			second := r.holderOfTwoCopies(append(holders[:1:1], r.Machines...)) // stand-ins may have all that the two shared
 			empty(second)
 			lacked, now := had[second], r.sliceHolders()
-			last := slices.DeleteFunc(slices.Clone(lacked), func(path string) bool { return len(now[path]) > 1 })
+			listed := r.listedSlices() // a move may have copied one that a merge had replaced, which nobody restores
+			last := slices.DeleteFunc(slices.Clone(lacked), func(path string) bool { return len(now[path]) > 1 || !listed(path) })
 			r.awaitCopies(last, 2)
 			if others, early := len(lacked)-len(last), len(slicesOn(second))-len(last); len(last) == 0 || others < 2*burst.MostStreams || early > others/2 {
 				r.World.Failf("%d of %d other slices came before the %d that had one copy", early, others, len(last))
