@@ -14,3 +14,5 @@ The test found them on a disk, and waited for a restore that nobody owed. Audits
 **Test.** That seed passes at that commit with this change alone, which does not alter its history.
 
 **Cost.** None.
+
+**Not explained.** Of the seeds 20030 to 20059, 20040 fails in the same words at `a8029da5`, also with this change, and was not traced. Today's code passes all 30 with the change, and failed 20042 without it.
