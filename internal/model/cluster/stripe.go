@@ -21,6 +21,11 @@ type Extent struct {
 	FirstSeries, LastSeries uint32
 }
 
+// Meets reports whether two slices' runs may overlap.
+func (e Extent) Meets(other Extent) bool {
+	return e.First <= other.Last && other.First <= e.Last && e.FirstSeries <= other.LastSeries && other.FirstSeries <= e.LastSeries
+}
+
 // StripeAt returns the stripe of a file that is listed under a window. Changing this function would move many files.
 //
 // Two slices of one span that share a series never have different stripes. One that will soon be merged again has none:
@@ -29,13 +34,18 @@ func (r *FileRef) StripeAt(window int64, e Extent, sliceNanos int64) Stripe {
 	if r.ID.Kind() != SliceFile || r.Stage != Finished || uint64(e.Last-e.First) <= uint64(sliceNanos/3) {
 		return 0
 	}
-	length := max(r.Windows(), SpanStep)
-	turn := SpanAround(window, length).First / length
+	return r.SpanAt(window).StripeOf(e.FirstSeries, e.LastSeries)
+}
+
+// StripeOf returns the stripe that a range of series has in the span, or zero if they have several.
+func (s Span) StripeOf(first, last uint32) Stripe {
+	length := max(s.Length, SpanStep)
+	turn := SpanAround(s.First, length).First / length
 	if length < LeastSparseSpan {
-		if e.FirstSeries/StripeSeries != e.LastSeries/StripeSeries {
+		if first/StripeSeries != last/StripeSeries {
 			return 0
 		}
-		turn += int64(e.FirstSeries / StripeSeries)
+		turn += int64(first / StripeSeries)
 	}
 	return 1 + Stripe((turn%Stripes+Stripes)%Stripes)
 }

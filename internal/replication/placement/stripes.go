@@ -20,12 +20,28 @@ import (
 // orders are all in which a trio's nodes can take the stripes.
 var orders = [...][cluster.Stripes]int{{1, 2, 0}, {2, 0, 1}, {0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {2, 1, 0}}
 
-// StripeOf returns the stripe by which a file lies, or zero if it lies with its span.
+// HasStripes reports whether the slices of a group's window may lie by their stripes.
+func (l *Layout) HasStripes(group cluster.GroupID, window int64) bool {
+	return l.Holders.isStriped(place{group: group, window: l.Holders.Pivot(window)})
+}
+
+// StripeOf returns the stripe by which a file lies, or zero if it lies with its span. A slice that is not yet due in its
+// stripe stays there if it was made there, which is for the sake of the runs that it overlaps.
 func (l *Layout) StripeOf(ref *cluster.FileRef, window int64, e cluster.Extent) cluster.Stripe {
-	if !l.Holders.isStriped(place{group: ref.ID.Group, window: l.Holders.Pivot(window)}) {
+	if !l.HasStripes(ref.ID.Group, window) || ref.ID.Kind() != cluster.SliceFile {
 		return 0
 	}
-	return ref.StripeAt(window, e, l.SliceNanos)
+	stripe := ref.SpanAt(window).StripeOf(e.FirstSeries, e.LastSeries)
+	if stripe == 0 || ref.StripeAt(window, e, l.SliceNanos) != 0 {
+		return stripe
+	}
+	strangers := func(to cluster.Stripe) int {
+		return len(except(ref.Holders, l.Holders.byRule(place{ref.ID.Group, window, to})))
+	}
+	if toSpan := strangers(0); toSpan > 0 && strangers(stripe) < toSpan {
+		return stripe
+	}
+	return 0
 }
 
 // OfStripe is Of for the files of one stripe.

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // A dense farm's windows are hours, and its slices are full with about 64 series.
@@ -37,7 +38,7 @@ func simulateDenseFarms(seed uint64, version cluster.Version, main func(r *rig, 
 		}
 		for quarter := range 4 { // of each window, whose seals then merge
 			for g := range cluster.GroupID(groups) {
-				r.postDenseFarm(farms[g], quarter)
+				r.postDenseFarm(farms[g], quarter, 0)
 			}
 			r.must(request{path: "/api/v1/admin/seal"})
 		}
@@ -62,7 +63,7 @@ func (r *rig) requireNoMoves(lasting time.Duration) {
 	}
 }
 
-func (r *rig) postDenseFarm(farm, quarter int) {
+func (r *rig) postDenseFarm(farm, quarter int, later time.Duration) {
 	var body strings.Builder
 	for turbine := range turbines {
 		for i := range denseWindows * densePoints {
@@ -73,7 +74,7 @@ func (r *rig) postDenseFarm(farm, quarter int) {
 			for s := range fields {
 				fields[s] = fmt.Sprintf("s%d=%d", s, r.World.Rand.IntN(1e6))
 			}
-			fmt.Fprintf(&body, "m,farm=%d,id=%d %s %d\n", farm, turbine, strings.Join(fields, ","), time.Duration(i)*time.Hour/densePoints)
+			fmt.Fprintf(&body, "m,farm=%d,id=%d %s %d\n", farm, turbine, strings.Join(fields, ","), time.Duration(i)*time.Hour/densePoints+later)
 		}
 	}
 	r.must(request{path: "/write", body: body.String()})
@@ -105,6 +106,44 @@ func TestABurstOnOneFarmsHistoryIsSharedByThreeCells(t *testing.T) {
 			boards, busiest := r.burstOn(farm, denseWindows, 110)
 			if len(boards.refused) > 0 || busiest > 2 {
 				r.World.Failf("%d boards were refused, and a node had %.2f times the mean of the work", len(boards.refused), busiest)
+			}
+		})
+	})
+}
+
+// If they shared only an anchor, its loss would leave a query more to copy than its budget allows.
+func TestABackfillLiesWithTheStripesThatItOverlaps(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateDenseFarms(seed, cluster.NewestVersion, func(r *rig, farm int) {
+			group := r.topology.Homes().Of(series.NewDevice(map[string]string{"farm": fmt.Sprint(farm)}))
+			replica, most := r.running[r.Machines[r.topology.Groups[group].Replicas[0]-1].Process], 0
+			check := func() {
+				list, _ := replica.Home.LocalFiles(group, math.MaxUint64)
+				live, overlaps := slices.DeleteFunc(list.Files, func(f state.FileInfo) bool { return !f.Live }), 0
+				for i, a := range live {
+					for _, b := range live[:i] {
+						if !a.Extent.Meets(b.Extent) {
+							continue
+						}
+						if overlaps++; !slices.Equal(slices.Sorted(slices.Values(a.Ref.Holders)), slices.Sorted(slices.Values(b.Ref.Holders))) {
+							r.World.Failf("%v on %v overlaps %v on %v", a.Ref.ID, a.Ref.Holders, b.Ref.ID, b.Ref.Holders)
+						}
+					}
+				}
+				most = max(most, overlaps)
+			}
+			for i := range 10 { // enough layers to merge among themselves first
+				r.postDenseFarm(farm, 1, time.Duration(1+i)*time.Second)
+				r.must(request{path: "/api/v1/admin/seal"})
+				check()
+			}
+			for range 300 {
+				r.Sleep(100 * time.Millisecond)
+				check()
+			}
+			if most == 0 {
+				r.World.Failf("no slices overlapped")
 			}
 		})
 	})
