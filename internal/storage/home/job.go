@@ -121,7 +121,7 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 			return r.stripeHoldersFor(job, span, stripe)
 		},
 	})
-	spans, stripes := r.state.NewSpanFinder(l.SliceNanos), stripeFinder{replica: r, layout: l}
+	spans, stripes := r.state.NewSpanFinder(l.SliceNanos), stripeFinder{r, l, map[cluster.Span]*stripedSpan{}}
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {
 			window, n := state.FirstWindow(t, l.SliceNanos)

@@ -206,7 +206,7 @@ func (s *Scheduler) run(ctx context.Context, t *task, unhurried bool) error {
 			m.Cores = s.Cores / 2 // the others are for live writes
 		}
 		l := s.Layout()
-		striped = append(striped, byStripe(l, m, t.files, StripedIn(l, s.state, s.group, m.Into()), int64(s.FilePoints))...)
+		striped = append(striped, byStripe(l, m, t.files, stripedIn(l, s.state, s.group, m.Into()), int64(s.FilePoints))...)
 	}
 	return s.merge(ctx, striped, pointsOf(t.files))
 }

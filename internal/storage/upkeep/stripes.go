@@ -24,8 +24,8 @@ type Merge struct {
 // runs, and after its loss a query could not afford to copy them.
 type Striped []cluster.Extent
 
-// StripedIn returns those of a group's span.
-func StripedIn(l *placement.Layout, st *state.State, group cluster.GroupID, span cluster.Span) (striped Striped) {
+// stripedIn returns those of a group's span.
+func stripedIn(l *placement.Layout, st *state.State, group cluster.GroupID, span cluster.Span) (striped Striped) {
 	if !l.HasStripes(group, span.Pivot()) {
 		return nil
 	}
