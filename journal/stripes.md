@@ -70,6 +70,7 @@ The last row counts only the nodes that share its striped slices.
 - **That the balancer could keep off all stripes of the spans beside.** On 15 nodes that left it no takers, and a disk at 1.5 times the mean. It now keeps off those that have files.
 - **That this was enough.** An exception may be older than the stripes beside it. On 36 real nodes, one gave a node the whole of a series, until the search for such series sent a span away. A stripe now passes over the nodes that its neighbours' exceptions name.
 - **That a span which is sent away could keep its stripes.** A stripe meets its half of every cell in reach, so some series could never be parted, and the span would go to and fro. Such a span has no stripes again.
+- **That one common holder is enough for runs that overlap.** It is for late points, but [not for a backfill](bugs/backfill_shares_only_an_anchor.md). The fix came after all measurements here.
 - **That a small rig shows the gain.** With one farm for each cell and four days of history, the exceptions that even out the disks had already put spans in other cells.
 
 ## What is left
@@ -77,5 +78,5 @@ The last row counts only the nodes that share its striped slices.
 - **The present is not spread.** A live series' last 42 hours or less lie on the span's three holders, and plans, heads and levels on the three replicas. A loaded history has the present week in one layer, which is striped, so it flatters short boards.
   Striping the layers of 42 hours would move under a third of a day's chart, and put more late points on one node.
 - **Sparse series gain only in spans of 16 and 64 windows,** and a farm of under 64 series has one stripe in a span.
-- **Runs that overlap across a stripe's edge have one near node,** the anchor, until they merge. If it fails, the smaller runs are copied.
+- **Runs that overlap across a stripe's edge have one near node,** the anchor, until they merge. If it fails, the smaller runs are copied, which [can be too many](bugs/backfill_shares_only_an_anchor.md).
 - **A restore stores slices with their spans,** and they then move.

@@ -222,7 +222,7 @@ func TestTurningOnALabelFailsNoRequest(t *testing.T) {
 	})
 }
 
-// inCells fails unless each group's replicas, and all slices that are no exceptions, lie in its cell.
+// inCells fails unless each group's replicas, and all slices that are no exceptions, lie in its cell. Of a striped slice, one copy must.
 func (r *rig) inCells() error {
 	if err := errors.Join(r.gathered(), r.settled()); err != nil {
 		return err
@@ -238,7 +238,11 @@ func (r *rig) inCells() error {
 			excepted := slices.ContainsFunc(top.Exceptions, func(e cluster.Exception) bool {
 				return e.Group == g && e.Window == placement.NewHolders(top).Pivot(f.Window)
 			})
-			if f.Live && f.Ref.ID.Kind() == cluster.SliceFile && !excepted {
+			if !f.Live || f.Ref.ID.Kind() != cluster.SliceFile || excepted {
+				continue
+			}
+			inCell := func(n cluster.NodeID) bool { return placement.CellOfNode(top, n) == placement.CellOf(top, g) }
+			if placement.NewLayout(top).StripeOf(f.Ref, f.Window, f.Extent) == 0 || !slices.ContainsFunc(f.Ref.Holders, inCell) {
 				nodes = slices.Concat(nodes, f.Ref.Holders)
 			}
 		}
