@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -228,7 +229,7 @@ func TestABackupOfNewSlicesWaitsForTheirVersion(t *testing.T) {
 			r.upgradeAllUnderHold()
 			r.putStore(past[0].files)
 			_, err := r.act(backups.Request{Action: backups.Restore}, time.Minute, ignoreProgress)
-			if !strings.Contains(fmt.Sprint(err), "slices of a newer format") {
+			if !strings.Contains(fmt.Sprint(err), fmt.Sprintf("slices of a newer format, so it needs cluster version %d", cmp.Or(release, cluster.Version8))) {
 				r.World.Failf("got %v, want a refusal", err)
 			}
 			r.hold(false)

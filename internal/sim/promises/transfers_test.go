@@ -222,7 +222,7 @@ func TestTurningOnALabelFailsNoRequest(t *testing.T) {
 	})
 }
 
-// inCells fails unless each group's replicas, and all slices that are no exceptions, lie in its cell. Of a striped slice, one copy must.
+// inCells fails unless each group's replicas, and all slices that are no exceptions, lie in its cell. A striped slice must lie on its stripe, with a copy in the cell.
 func (r *rig) inCells() error {
 	if err := errors.Join(r.gathered(), r.settled()); err != nil {
 		return err
@@ -241,9 +241,17 @@ func (r *rig) inCells() error {
 			if !f.Live || f.Ref.ID.Kind() != cluster.SliceFile || excepted {
 				continue
 			}
-			inCell := func(n cluster.NodeID) bool { return placement.CellOfNode(top, n) == placement.CellOf(top, g) }
-			if placement.NewLayout(top).StripeOf(f.Ref, f.Window, f.Extent) == 0 || !slices.ContainsFunc(f.Ref.Holders, inCell) {
+			stripe := placement.NewLayout(top).StripeOf(f.Ref, f.Window, f.Extent)
+			if stripe == 0 {
 				nodes = slices.Concat(nodes, f.Ref.Holders)
+				continue
+			}
+			want := placement.NewHolders(top).OfStripe(g, f.Window, stripe)
+			if !slices.Equal(slices.Sorted(slices.Values(f.Ref.Holders)), slices.Sorted(slices.Values(want))) {
+				return fmt.Errorf("slice %s lies on %v, and its stripe on %v", f.Ref.ID, f.Ref.Holders, want)
+			}
+			if !slices.ContainsFunc(want, func(n cluster.NodeID) bool { return placement.CellOfNode(top, n) == placement.CellOf(top, g) }) {
+				return fmt.Errorf("slice %s has no copy in its cell", f.Ref.ID)
 			}
 		}
 		if slices.ContainsFunc(nodes, func(n cluster.NodeID) bool { return placement.CellOfNode(top, n) != placement.CellOf(top, g) }) {
