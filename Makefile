@@ -82,7 +82,7 @@ simulate:
 # The seeds follow from the code, so each change gets new ones, and a run can be repeated.
 fresh-seeds:
 	first=$$((10000 + 16#$$(git rev-parse HEAD:internal | cut -c-7))); seeds=$$first-$$((first + 199)); echo "seeds $$seeds"; \
-	SHARDLINE_SEEDS=$$seeds go test -tags checked -run '^Test(Simulation|Deletes)$$' ./internal/sim/promises ./internal/replication/consensus
+	SHARDLINE_SEEDS=$$seeds go test -tags checked -timeout 1h -run '^Test(Simulation|Deletes)$$' ./internal/sim/promises ./internal/replication/consensus
 
 mutants:
 	scripts/mutants.sh
