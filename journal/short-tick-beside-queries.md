@@ -1,6 +1,6 @@
 # A short tick beside queries
 
-**Stands.** It changes the rule of [pacing](pacing.md).
+Status: current. It changes the rule of [pacing](pacing.md).
 
 ## The problem
 
@@ -34,12 +34,26 @@ Posts of 800 points from the large target's turbines counted as [batches](tick-f
 
 | Option | Verdict |
 |---|---|
-| Go on to 96 ms while any node is over its share | One node at half speed, or a moment's burst, would set every post's wait |
+| Go on to 96 ms while any node is over its share | One node at half speed, or a moment's burst, would set every post's wait. It is done only for [a node that queries fill](#a-burst-needs-those-cores) |
 | Measure what rounds cost | Not built. Their time is in the kernel and the scheduler, mixed with that of queries |
 | 12 ms between bursts | 10 ms less for 1.6 more cores |
 | **A price by the number of peers** | Chosen. On machines with dear messages it is too low, until covers become slow |
 
 The shortest tick is now 12 ms, and was 6.
+
+## A burst needs those cores
+
+That rule alone was wrong for the lean target. There a round also passes through tunnels, and few cores are idle in a burst. In three runs in turn with 0.7.0, the worst class's p99 in faults was 1,200 to 1,400 ms, against 590 to 920.
+Runs on those machines differ too much to compare rules. So one run had 21 healthy periods of 16 s, and its nodes changed their rule with each, by `experiments/lost/three-rules-of-the-tick.patch`. Nothing failed, and 3,000 checked series were exact.
+
+| Seven periods each | Nodes' cores: burst; after | The slowest 1%'s queue for cores, ms | p99 of 90 days by 200 | That in the median period | Posts' p50 in the median period; p99 |
+|---|---|---|---|---|---|
+| The rule above | 16.8; 9.1 | 101 | 850 | 530 | 51; 190 |
+| **That, but 96 ms while a node that serves queries uses over 60% of its cores** | 14.8; 8.5 | 36 | 530 | 430 | 69; 220 |
+| 96 ms on any busy node, as in 0.7.0 | 15.1; 6.8 | 48 | 920 | 520 | 110; 320 |
+
+The second was chosen, since dashboards are the main job. The last row's p99 come from two bad periods, so the cores and the queue are the firmer figures.
+The other figures in this entry are from before that change.
 
 ## A cheaper round
 

@@ -2,6 +2,7 @@
 # The tick, and the log's segments and checkpoints.
 mutant tick-never-longer replication/control/tick.go 'if share > busyShare {' 'if false {' ./internal/sim/overload -run OnlyWhileSomeNodeIsBusy
 mutant tick-never-shorter replication/control/tick.go 'return min(needed, enough)' 'return needed' ./internal/sim/overload -run OnlyWhileSomeNodeIsBusy
+mutant tick-takes-a-bursts-cores replication/control/tick.go 'if queried && share' 'if false && share' ./internal/sim/overload -run WhileQueriesFillANode
 mutant tick-ignores-queries replication/control/tick.go '&& c.cfg.QueriesWait()' '&& false' ./internal/sim/overload -run GrowsAsSoonAsAQueryWaits
 mutant log-unsalted replication/raftlog/state.go 'return uint32(h.Salt)' 'return 1' ./internal/replication/raftlog -run StaleBatches
 mutant log-spare-unsynced replication/raftlog/log.go 'l.publish(path, path+tempSuffix)' 'l.cfg.FS.Rename(path, path+tempSuffix)' ./internal/replication/raftlog -run OutlastsLossesOfPower

@@ -113,8 +113,9 @@ func (c *Client) neededTick() time.Duration {
 	if t := c.Topology(); !t.IsLarge() {
 		busy = max(busyTick(c.cfg.Cores, len(t.Nodes)), c.pacing.shortestUseful())
 	}
+	var least time.Duration
 	if c.cfg.QueriesWait != nil && c.cfg.QueriesWait() {
-		return busy
+		least = busy
 	}
 	queried := c.cfg.QueriesRun != nil && c.cfg.QueriesRun()
 	p, now, tick := &c.pacing, c.cfg.Runtime.Now(), c.Tick()
@@ -122,7 +123,7 @@ func (c *Client) neededTick() time.Duration {
 	defer p.mu.Unlock()
 	watched := now-p.since >= useSpan
 	if !watched && max(tick, p.needed) == p.at {
-		return p.needed
+		return max(p.needed, least)
 	}
 	used := sched.CPUTime(c.cfg.Runtime)
 	switch {
@@ -132,13 +133,17 @@ func (c *Client) neededTick() time.Duration {
 		p.needed = busy
 	case watched:
 		share := float64(used-p.used) / float64(now-p.since) / float64(c.cfg.Cores)
+		if queried && share > busyShare { // a burst of charts needs the cores that rounds would take
+			p.needed = LongestTick
+			break
+		}
 		if queried {
 			share *= queriedWeight
 		}
 		p.needed = max(min(tickFor(p.needed, p.at, share), busy), min(p.shortestUseful(), LongestTick/4))
 	}
 	p.at, p.since, p.used = max(tick, p.needed), now, used // the leader may be slow to say that it has granted the need
-	return p.needed
+	return max(p.needed, least)
 }
 
 // needForRequest returns a request's NeedsNanos.

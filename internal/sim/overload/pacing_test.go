@@ -242,6 +242,30 @@ func TestANodeThatServesQueriesKeepsMoreOfItsCoresIdle(t *testing.T) {
 	})
 }
 
+func TestTheTickIsLongestWhileQueriesFillANode(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateOn(seed, 3, 6, func(r *rig) {
+			r.offer(5*time.Second, r.livePosts(200))
+			p, until := r.Machines[1].Process, r.World.Now()+4*time.Second
+			for range 2 {
+				p.Go(func() {
+					for ; r.World.Now() < until; p.Sleep(200 * time.Microsecond) { // 80% of two cores
+						turn, err := r.running[p].Turns.Take(context.Background(), admission.Flow{Client: "dashboard"}, p.Now())
+						r.Must(err)
+						p.Spend(800 * time.Microsecond)
+						turn.Leave()
+					}
+				})
+			}
+			r.offer(3*time.Second, r.livePosts(200))
+			r.Must(r.wantTick(control.LongestTick))
+			r.offer(5*time.Second, r.livePosts(200))
+			r.Must(r.wantTick(control.ShortestTick))
+		})
+	})
+}
+
 func TestTheTickIsNoShorterThanSlowSyncsMakeUseful(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
