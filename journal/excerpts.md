@@ -59,7 +59,7 @@ In the third the nodes used four fifths of all their cores.
 
 ## Why they lost
 
-The large target ran once with each design, on the same machines.
+The large target ran once with each design, with the same generators and on nodes of its own.
 
 | Two healthy periods; one with a node paused | Excerpts | Stripes |
 |---|---|---|

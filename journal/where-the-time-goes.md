@@ -268,3 +268,72 @@ Fetching that farm's pages during the burst lost to the links, so its copies wou
 
 **The questions.** On separate machines, whose hosts starve now one and now another, do the slowest dashboards still wait for the slowest node? And does a burst on one farm now reach the twelve nodes outside its cell, without filling the links?
 One host has neither the links nor the cores. The least that can answer is the lean target's 18 machines and the large one's 33.
+
+No machine was picked for a quiet host. The hosts withheld up to 46% of a lean node's cores in a burst, and up to 64% of a large one's. So these figures do not compare with those above.
+
+### The lean target, in turn with 0.7.0
+
+Each build ran on a history of its own, with `--periods healthy,healthy,slow,paused,woken,killed`. The new one was `fcb85e43`. None of 105,291 dashboards or 11 million writes failed, and all 9,077 checked series were exact.
+
+| Worst class's p99, ms | Healthy | A slow node | Paused | Woken | Killed | Posts, healthy |
+|---|---|---|---|---|---|---|
+| Target | 400 | 1.25 times that | 700 | 700 | 700 | 100 |
+| 0.7.0 | 480 | 460 | 860 | 450 | 380 | 190 |
+| `fcb85e43` | 810 | 4,100 | 1,400 | 1,500 | 2,100 | 210 |
+| 0.7.0 | 700 | 900 | 950 | 1,200 | 630 | 270 |
+| `fcb85e43` | 530 | 780 | 720 | 1,200 | 680 | 140 |
+| 0.7.0 | 710 | 1,100 | 1,100 | 920 | 640 | 250 |
+| `fcb85e43` | 730 | 860 | 520 | 610 | 800 | 150 |
+| 0.7.0, all three together | 640 | 950 | 860 | 920 | 590 | 240 |
+| `fcb85e43`, all three together | **680** | **1,300** | **1,200** | **1,400** | **1,300** | **180** |
+
+An earlier build, `3a5b1ea0`, ran once before those, and had 410, 610, 620, 570, 810 and 150. The 4,100 ms were spent sending.
+**Posts waited half as long at the median, and dashboards gained nothing.** A burst took two to three cores more, which were the short tick's. So the tick is [now long while queries fill a node](short-tick-beside-queries.md#a-burst-needs-those-cores). That took the cores back, and a third off the healthy p99, within one run.
+
+| A dashboard's mean ms, healthy, in the second pair | In all | Cut | Gateway | Retries | Transit | Queue for cores | Computing | Withheld | Disk | Encoding, sending | Rounds |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.7.0: the slowest 1% | 428 | 28 | 20 | 0 | 62 | 71 | 37 | 12 | 66 | 129 | 4.5 |
+| `fcb85e43`: the slowest 1% | 316 | 7 | 16 | 27 | 29 | 79 | 28 | 7 | 25 | 97 | 3.6 |
+
+A round less halved the transit, and the [deeper reads](busy-cores-and-idle-disks.md) the wait for disks. The limit of such a board is still 64 ms.
+
+### The large target, at `fcb85e43`
+
+[Stripes](stripes.md) and [excerpts](excerpts.md) first ran against each other. Stripes then ran once more, on a new history and with 24 generators in place of 15. Their [later fix](bugs/backfill_shares_only_an_anchor.md) has not run at this size.
+The loading was ended after 16 minutes, when about 1% of it still lacked tiers. **None of 91,184 dashboards failed, where 2.1% had,** and all 4,675 checked series were exact. 39 posts timed out on the lost zone.
+
+| p50/p99, ms | 1 h | 1 d | 30 d by 200 | 3 years by 200 | 20 years by 200 | Target | Posts |
+|---|---|---|---|---|---|---|---|
+| Healthy | 61/440 | 61/410 | 200/840 | 220/1,200 | 260/1,100 | 500 | 63/280 |
+| Healthy again | 60/2,700 | 61/2,600 | 200/5,300 | 230/4,300 | 280/3,500 | 500 | 71/280 |
+| A node paused | 59/660 | 60/670 | 200/2,200 | 220/970 | 310/1,200 | 1,000 | 69/390 |
+| It wakes | 60/850 | 66/1,100 | 200/2,200 | 250/2,500 | 300/1,500 | 1,000 | 87/440 |
+| A replay, of 18 million points a second | 62/910 | 66/990 | 230/2,100 | 260/1,200 | 320/4,300 | 500 | 150/540 |
+| A zone is lost | 160/1,400 | 170/1,500 | 470/3,000 | 370/3,400 | 560/4,000 | 1,000 | 240/800 |
+| Its replicas are rebuilt | 74/790 | 80/780 | 460/2,200 | 410/2,100 | 590/2,800 | 1,000 | 120/510 |
+
+| Seconds until nodes had finished | Half | 90% | The last | Why the last were last |
+|---|---|---|---|---|
+| A burst of 5 s, healthy | 5.13 | 5.27 | 5.89 | Its host withheld a third of that node over the run |
+| The next | 10.14 | 10.33 | 10.33 | All waited to send. One generator had a p99 of 4,000 ms over the run, and the other eleven 1,100 to 1,400 |
+| With a zone lost | 6.27 | 7.25 | 10.01 | Queues for cores on the busiest nodes, and a host that withheld two fifths of the last |
+| Rebuilding that zone's replicas | 28 | 31 | 32 | No node stands out |
+
+| Of 144 cores | Computing | Kernel | Tunnels and the rest | Withheld by hosts | Waiting for disk | Idle | Read, MB/s | To peers, MB/s | Busiest node over the mean |
+|---|---|---|---|---|---|---|---|---|---|
+| Healthy, calm | 25 | 8 | 13 | 15 | 1.6 | 81 | 3,913 | 262 | 1.39 |
+| Healthy, burst | 45 | 11 | 16 | 15 | 1.5 | 55 | 7,341 | 428 | 1.51 |
+| A zone lost, burst | 42 | 10 | 12 | 17 | 0.9 | 62, with the lost nodes' | 10,291 | 451 | 1.86 |
+
+| A dashboard's mean ms | In all | Cut | Gateway | Retries | Transit | Queue for cores | Computing | Withheld | Disk | Encoding, sending | Rounds |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Healthy, up to 90% | 48 | 17 | 2 | 0 | 14 | 1 | 3 | 0 | 2 | 9 | 2.5 |
+| Healthy, slowest 1% | 576 | 51 | 54 | 2 | 111 | **11** | 12 | 3 | 18 | **312** | 4.0 |
+| Healthy again, slowest 1% | 5,189 | 29 | 10 | 8 | 35 | 24 | 7 | 2 | 8 | **5,066** | 2.7 |
+| A zone lost, slowest 1% | 2,427 | 148 | 56 | 96 | 144 | **738** | 15 | 5 | 228 | **996** | 4.1 |
+
+**What stands in the way.** While all nodes are up, the farm's cell no longer queues: 11 to 31 ms, where it was 1,100. **The target of 1,000 ms is still missed.**
+The slowest boards now wait to be sent. Work goes round a starved node, but its own answers cannot, and three of the 18 gateways lost a third of their cores or more. A burst's JSON is about 1.7 GB a second, and a starved generator holds it up too.
+We did not separate the gateways' part of that wait from the generators'. With a zone lost, the cores of the busiest nodes give first again.
+
+One more run, of both designs together, never started. The harness had copied some nodes' disks while others of the loaded cluster still ran, so groups had two histories, and refused to serve. Stop all nodes before any run begins.
