@@ -69,6 +69,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [higher-differences](higher-differences.md) | Differences of higher order for calculated values |
 | [grouped-columns](grouped-columns.md) | A width for each 16 fields, stepwise where smaller |
 | [own-cache](own-cache.md) | Direct reads into a cache that prefers summaries, in place of mapped files |
+| [busy-cores-and-idle-disks](busy-cores-and-idle-disks.md) | More reads in flight while their ends are seen late, and where a cold dashboard's CPU goes |
 | [head-layout](head-layout.md) | Unsealed points are columns with shared times |
 | [snapshots](snapshots.md) | A token is the cut itself, and a seal remembers when its points arrived |
 | [pins](pins.md) | A long reader pins one index by lease, and not the floor |

@@ -10,3 +10,8 @@ mutant reads-results-unsorted query/worker/order.go 'asked[p.task] = results[i]'
 mutant nothing-postponed storage/paged/view.go '!v.postpones(pages)' 'true' ./internal/storage/paged -run AskAheadForMore
 mutant nothing-reserved storage/paged/session.go 'b.reservation.add(r, bytes)' '' ./internal/storage/paged -run AskAheadForMore
 mutant small-summaries-go-first storage/paged/cache.go 'smallLaps = 8' 'smallLaps = 0' ./internal/storage/paged -run SmallSummary
+mutant reads-never-deeper storage/paged/depth.go 'depth += cost' '' ./internal/storage/paged -run QuickDisk
+mutant reads-stay-deep storage/paged/depth.go 'depth -= cost' '' ./internal/storage/paged -run QuickDisk
+mutant crew-wide-on-slow-disks query/worker/crew.go ' && cfg.Store.Backlog() < quickDisk' '' ./internal/query/worker -run CrewIsWide
+mutant ends-in-turn sampling/sample/sample.go 'added.open().ReadRanksAhead([]int64{first, last + 1})' '' ./internal/sampling/stitch -run BothEnds
+mutant encoding-as-a-long-chart gateway/admit.go 'min(q.cost.Class(), admission' 'max(q.cost.Class(), admission' ./internal/gateway -run NotEncodedBehind
