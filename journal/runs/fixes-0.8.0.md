@@ -69,3 +69,12 @@ The costs of rules and retention are in [final results](../final-results.md) and
 | `d8d7be5b` | **Failed,** and was stopped. The hypervisor was taking 30% of the cores' time just afterwards. A sign-in in the browser timed out, and five writes got 503 in `TestPromisesHoldUnderFaults`, as the control group did not answer for 4 s. Neither is traced, and no test was changed for them |
 
 Two more runs were stopped within minutes, with no failure so far, for a newer commit.
+
+These ran beside the work on speed. The first three shared the cores with up to eight builders and testers, and the hypervisor was seen to take 34 to 54% of the time.
+
+| Commit | Result |
+|---|---|
+| `9dde4713` | **Failed.** 23 requests failed in the history check with twins, and a node was not ready in the race check |
+| `8916605f` | **Failed.** Formatting, two stale mutants, a [lasting verdict of sluggish](../short-tick-beside-queries.md#a-slow-machine) and [a test's own fault](../bugs/restore_order_test_counted_replaced_slices.md) were fixed. Requests failed in three history checks, and a chart in the browser timed out. Those were not traced |
+| `fcb85e43` | **Failed.** A test of cells did not know stripes. A node was not ready in the race check, two tests of merges on real clocks failed, and two targets passed Go's default of ten minutes. The history checks passed |
+| `c76768a6` | Passed, with the machine to itself |
