@@ -290,12 +290,36 @@ Each build ran on a history of its own, with `--periods healthy,healthy,slow,pau
 An earlier build, `3a5b1ea0`, ran once before those, and had 410, 610, 620, 570, 810 and 150. The 4,100 ms were spent sending.
 **Posts waited half as long at the median, and dashboards gained nothing.** A burst took two to three cores more, which were the short tick's. So the tick is [now long while queries fill a node](short-tick-beside-queries.md#a-burst-needs-those-cores). That took the cores back, and a third off the healthy p99, within one run.
 
+One more pair then ran with that rule, while in every burst some node lost 40 to 62% of its cores. **It shows no gain.** Nothing failed, and 2,955 checked series were exact.
+
+| Worst class's p99, ms | Healthy | A slow node | Paused | Woken | Killed | Posts, healthy | Withheld cores in the bursts |
+|---|---|---|---|---|---|---|---|
+| `4f56375a` | 1,800 | 3,800 | 2,300 | 1,700 | 2,500 | 340 | 3.5 to 5.7 |
+| 0.7.0 | 1,400 | 1,400 | 1,400 | 1,800 | 2,500 | 320 | 2.5 to 3.4 |
+
 | A dashboard's mean ms, healthy, in the second pair | In all | Cut | Gateway | Retries | Transit | Queue for cores | Computing | Withheld | Disk | Encoding, sending | Rounds |
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | 0.7.0: the slowest 1% | 428 | 28 | 20 | 0 | 62 | 71 | 37 | 12 | 66 | 129 | 4.5 |
 | `fcb85e43`: the slowest 1% | 316 | 7 | 16 | 27 | 29 | 79 | 28 | 7 | 25 | 97 | 3.6 |
 
 A round less halved the transit, and the [deeper reads](busy-cores-and-idle-disks.md) the wait for disks. The limit of such a board is still 64 ms.
+
+### One host, in turn with 0.7.0
+
+[Three short pairs](slow-machines.md) ran on a quiet host, before stripes. These three had periods of 32 s and `29cf54f6`, which lacks the long tick in bursts. Their host was not quiet. No write failed, and all 5,335 checked series were exact.
+
+| Worst class's p99, ms | Healthy | A slow node | Two | Twice the dashboards | Paused | Woken | Killed | Posts, healthy | Failed dashboards | Seconds that the cores waited for the host |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Target | 150 | 1.25 times that | | 400 | 300 | 300 | 300 | 30/100 | 0 | |
+| 0.7.0 | 3,900 | 3,000 | 7,400 | 6,600 | 1,800 | 910 | 2,500 | 230/1,100 | 253 | 2,278 |
+| `29cf54f6` | 200 | 740 | 630 | 2,000 | 2,200 | 2,700 | 4,400 | 29/130 | 0 | 923 |
+| 0.7.0 | 570 | 530 | 750 | 5,500 | 5,200 | 3,200 | 7,800 | 93/290 | 46 | 929 |
+| `29cf54f6` | 190 | 1,100 | 580 | 5,100 | 1,200 | 240 | 1,300 | 32/160 | 15 | 468 |
+| 0.7.0 | 240 | 570 | 770 | 3,900 | 350 | 590 | 410 | 76/180 | 0 | 235 |
+| `29cf54f6` | 430 | 590 | 1,800 | 5,100 | 3,000 | 360 | 1,200 | 35/200 | 23 | 842 |
+
+The figures mostly follow the host. Two things hold in all three: posts waited under half as long at the median, and the run took more CPU, by 9% at the median.
+**With one slow node, no run of the new build came within 1.25 times the healthy p99.** The slowest boards then queued for 150 to 270 ms, and lost 40 to 140 to calls that were repeated. The final build has not run on one host.
 
 ### The large target, at `fcb85e43`
 
