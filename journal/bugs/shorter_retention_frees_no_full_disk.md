@@ -1,6 +1,6 @@
 # A shorter retention does not free a full disk of a long span
 
-State: open
+State: fixed
 
 Covers: shorter_retention_frees_no_full_disk
 
@@ -10,6 +10,8 @@ Covers: shorter_retention_frees_no_full_disk
 
 **Cause.** The span must first be cut up for its shorter retention. `survey` does not mark that job as one that frees space, so a full disk refuses it as a merge with no gain.
 
-**Fix.** None was tried. The job should count as a purge when its inputs have expired points, and that needs a test that it cannot use up the reserve.
+A second cause lay behind it. A merge that waited for space kept the spans beside it from being planned, and two of them all others.
 
-**Test.** `TestAShorterRetentionFreesAFullDisk` is expected to fail. With room on the disk, the same rule frees over three quarters of the bytes.
+**Fix.** A cut of series whose retention has reached their first window is a purge. It is rationed like any other, stops at the same line on the disk, and takes as few slices as it can. A job that has no space is dropped, and planned again once there is some.
+
+**Test.** `TestAShorterRetentionFreesAFullDisk`, with a merge waiting beside the span. The mutants `span-frees-nothing` and `span-waits-for-space` undo one half each.

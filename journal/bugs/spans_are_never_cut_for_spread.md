@@ -1,6 +1,6 @@
 # A span is never cut up to spread a series
 
-State: open
+State: fixed
 
 Covers: added_node_leaves_whole_series, backfill_puts_whole_series_on_three_nodes
 
@@ -11,6 +11,15 @@ Or, on six nodes, a series gets its first and last point, and later the 57 weeks
 
 **Cause.** `keepSpread` judges a series only as it enters a span. A series leaves a span for its size or its retention, but not because new nodes or new points would now let it be spread.
 
-**Fix.** None was tried. A survey should take a series out of a span that gives one node all of it.
+**Fix.** One rule, in `upkeep/span_spread.go`: no series lies in a wide span if a holder then has all of it, though that node would lack a window between the series' first and last point there.
+A run says only where it begins and ends, so the rule takes every window between for one with points. Entering and leaving go by the same measure, so a series never goes to and fro. It made a special case for stripes needless.
 
-**Tests.** `TestAFourthNodeLeavesNoneWithAWholeSeries` and `TestABackfillLeavesNoNodeWithAWholeSeries` are expected to fail.
+| Not built | Why |
+|---|---|
+| Cutting only series with five windows in a row | A run does not show that, and a series that was cut on a guess would merge again |
+| Leaving when a node has all in and beside the widest span, as for entering | A fourth node would have a part of every long history rewritten. Leaving therefore looks at all runs, the nearest first |
+| Looking only after a change of nodes or a load | A new leader does not know of those |
+
+**Cost.** A leader reads the runs of its wide slices once after it starts. A series with a few points far apart may keep a run for each.
+
+**Tests.** `TestNoNodeKeepsAWholeSeriesWhateverItsPast` puts seeded loads into any spans while the nodes change. `TestALongHistoryIsNotRewrittenWhenTheClusterChanges` bounds the cost. The two cases above have a test each.

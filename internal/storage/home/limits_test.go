@@ -22,6 +22,10 @@ func expireMostOfASpan(t *testing.T, onAFullDisk bool) (left float64, write erro
 			r.must(r.Leaders.Seal(context.Background()))
 		}
 		r.process.Sleep(time.Hour)
+		for w := range int64(8) { // on a full disk, their merge waits for space beside that span
+			r.must(r.noise(first+(72+w)*int64(week), 10))
+		}
+		r.must(r.Leaders.Seal(context.Background()))
 		before := r.metric("shardline_slice_bytes")
 		for i := 0; onAFullDisk && i < 10; i++ { // the log gives some space back
 			r.disk.Capacity = r.disk.Used() + diskReserve*7/8
@@ -35,14 +39,11 @@ func expireMostOfASpan(t *testing.T, onAFullDisk bool) (left float64, write erro
 }
 
 func TestAShorterRetentionFreesAFullDisk(t *testing.T) {
-	if left, err := expireMostOfASpan(t, false); left > 0.25 || err != nil {
-		t.Fatalf("with space on the disk, %.2f of the bytes are left: %v", left, err)
+	for _, full := range []bool{false, true} {
+		if left, err := expireMostOfASpan(t, full); left > 0.25 || err != nil {
+			t.Errorf("with the disk full %v, %.2f of the bytes are left: %v", full, left, err)
+		}
 	}
-	var broken error
-	if left, err := expireMostOfASpan(t, true); err != nil {
-		broken = fmt.Errorf("%.2f of the bytes are left: %w", left, err)
-	}
-	knownbug.Expect(t, "shorter_retention_frees_no_full_disk", broken, `(0\.9\d|1\.00) of the bytes are left: .*the disk of a is nearly full.*`)
 }
 
 // A read copies all that a series has in the head, so only a seal bounds its memory.

@@ -29,7 +29,8 @@ func (r *spanRule) cluesIn(files []*file, leastKeep int64) (c clues) {
 			continue
 		}
 		c.added = max(c.added, f.Added)
-		suspect := r.mayJoin(f, files) || span.Length > 1 && (r.mayOutgrow(f, wide) || r.outlasts(span, leastKeep))
+		// Only its runs can tell whether a wide slice gives a node all of a series.
+		suspect := r.mayJoin(f, files) || span.Length > 1 && (!f.Ref.Offloaded() || r.mayOutgrow(f, wide) || r.outlasts(span, leastKeep))
 		for _, other := range wide {
 			// One of the two has points that came after the job of the other began.
 			unaware := f.Added > other.Ref.ID.Job || other.Added > f.Ref.ID.Job

@@ -13,7 +13,7 @@ import (
 
 // A series' runs merge into the longest span that has been over for twice its length, lasts under an eighth of the
 // series' retention, leaves a run of bounded size, and gives no node all of the series. They leave a span again
-// once they are twice past its bound on retention or on size.
+// once they are twice past its bound on retention or on size, or once a node has all of them.
 
 const (
 	// mostSpanPoints bounds the run of a span. Four weeks at 1 Hz fit, and so do 64 at one point in ten seconds.
@@ -33,7 +33,6 @@ type spanRule struct {
 	calm       uint64 // a slice whose Added is later may be part of a load that goes on
 	keepNanos  func(series uint32) int64
 	holders    func(window int64) []cluster.NodeID
-	striped    func(*file) bool
 }
 
 // spanned is a slice as the rule sees it.
@@ -51,6 +50,7 @@ type respan struct {
 	// the longest that they may yet reach, and each length gets files of its own, so that later jobs read no others.
 	lengths map[uint32]int64
 	urgent  bool // overlapping runs lie on different nodes until it is done
+	frees   bool // its series have points that are older than their retention
 }
 
 // ripe reports whether a span is old enough. Four windows merge early if they would otherwise go to a store one by one.
@@ -64,6 +64,8 @@ type presence struct {
 	points int64
 	rate   int64 // points a window, in its densest part
 	parts  int   // the different spans of its slices
+	// These are the windows of its first point and its last.
+	from, to int64
 	// These are the windows from its first point to its last in the span's own slices, if it has any there.
 	first, last int64
 	stray       bool // a run of a part reaches into those windows
@@ -81,6 +83,7 @@ func (r *spanRule) presenceIn(span cluster.Span, within []spanned) map[uint32]*p
 	end := func(series uint32) {
 		p, done := all[series], parts[series]
 		p.points, p.parts = p.points+done.points, p.parts+1
+		p.from, p.to = min(p.from, done.first), max(p.to, done.last)
 		p.rate = max(p.rate, (done.points+done.last-done.first)/(done.last-done.first+1))
 		if done.span == span {
 			p.first, p.last = done.first, done.last
@@ -96,7 +99,7 @@ func (r *spanRule) presenceIn(span cluster.Span, within []spanned) map[uint32]*p
 			next := part{f.Span(), int64(run.Count), cluster.WindowOf(run.First, r.sliceNanos), cluster.WindowOf(run.Last, r.sliceNanos)}
 			switch open := parts[run.Series]; {
 			case open == nil:
-				all[run.Series], parts[run.Series] = &presence{first: math.MaxInt64, last: math.MinInt64}, new(next)
+				all[run.Series], parts[run.Series] = &presence{from: next.first, to: next.last, first: math.MaxInt64, last: math.MinInt64}, new(next)
 			case open.span != next.span:
 				end(run.Series)
 				*open = next
@@ -129,6 +132,12 @@ func (r *spanRule) outlasts(span cluster.Span, keepNanos int64) bool {
 	return keepNanos != 0 && keepNanos/(retentionShare/tolerance)/span.Length < r.sliceNanos
 }
 
+// expires reports whether a series' retention has reached a window.
+func (r *spanRule) expires(series uint32, window int64) bool {
+	keep := r.keepNanos(series)
+	return keep != 0 && window <= r.now-keep/r.sliceNanos
+}
+
 // survey chooses the next job within one of the widest spans.
 type survey struct {
 	*spanRule
@@ -136,6 +145,8 @@ type survey struct {
 	slices []spanned
 	// beside returns the slices of the widest spans before and after.
 	beside func() []spanned
+	// beyond yields those of each other widest span, the nearest first.
+	beyond iter.Seq[[]spanned]
 	// confined notes that a series stays out of a span only because it has too few points beside it.
 	confined bool
 }
@@ -221,17 +232,26 @@ func (s *survey) strays(span cluster.Span, within []spanned, present map[uint32]
 	return s.firstBlock(job, narrower)
 }
 
-// leavers returns the job for series that have outgrown a span.
+// leavers returns the job for series that have outgrown a span, or else for those that it keeps from being spread.
 func (s *survey) leavers(span cluster.Span, within []spanned, present map[uint32]*presence) *respan {
 	own, _ := divide(span, within)
 	job := &respan{span: span, lengths: map[uint32]int64{}, leaves: true}
+	leave := func(series uint32) {
+		job.lengths[series] = min(s.longest(series, present[series]), span.Length/cluster.SpanStep)
+	}
 	for series, p := range present {
 		if p.inSpan() && s.outgrows(series, p, span) {
-			job.lengths[series], job.urgent = min(s.longest(series, p), span.Length/cluster.SpanStep), job.urgent || p.stray
+			leave(series)
+			job.urgent, job.frees = job.urgent || p.stray, job.frees || s.expires(series, p.first)
 		}
 	}
-	if !job.urgent && slices.ContainsFunc(own, s.busy) {
+	if len(own) == 0 || !job.urgent && slices.ContainsFunc(own, s.busy) {
 		return nil
+	}
+	if len(job.lengths) == 0 {
+		for series := range s.unspread(span, present) {
+			leave(series)
+		}
 	}
 	return s.firstBlock(job, own)
 }
@@ -259,63 +279,10 @@ func (s *survey) joiners(span cluster.Span, within []spanned, present map[uint32
 	if !gains() {
 		return nil
 	}
-	if s.keepSpread(job, within); !gains() {
+	if s.keepSpread(job, within, present); !gains() {
 		return nil
 	}
 	return s.firstBlock(job, narrower)
-}
-
-// keepSpread takes out of a job each series of which a node would then have all that lies in and beside the widest span,
-// unless it has that already. A side counts as one more node, as it becomes three when a small cluster grows.
-func (s *survey) keepSpread(job *respan, within []spanned) {
-	holders, side := s.holders(job.span.Pivot()), job.span.Pivot()&1
-	const sideBit = 1 << cluster.Copies
-	sharedWith := func(f spanned) (bits uint8) {
-		for _, node := range s.holders(f.Window) {
-			if at := slices.Index(holders, node); at >= 0 {
-				bits |= 1 << at
-			}
-		}
-		if cluster.SpanAround(f.Window, cluster.SpanStep).Pivot()&1 == side {
-			bits |= sideBit
-		}
-		return bits
-	}
-	all := uint8(1<<len(holders)-1) | sideBit
-	risks := map[uint32]uint8{} // those that lack a run of the series now, and would gain it
-	for _, f := range within {
-		lacking := all &^ sharedWith(f)
-		if job.span.Length > cluster.SpanStep && s.striped(f.file) { // it has left two of those holders, and the other parts may have others
-			lacking |= all &^ sideBit
-		}
-		for run := range f.runs {
-			if lacking != 0 && job.lengths[run.Series] != 0 {
-				risks[run.Series] |= lacking
-			}
-		}
-	}
-	clearBy := func(others []spanned) {
-		for _, f := range others {
-			shared := sharedWith(f)
-			if len(risks) == 0 || shared == all || job.span.Has(f.Window) && f.Span().Length <= job.span.Length {
-				continue
-			}
-			for run := range f.runs {
-				if left := risks[run.Series] & shared; left != 0 {
-					risks[run.Series] = left
-				} else {
-					delete(risks, run.Series)
-				}
-			}
-		}
-	}
-	if clearBy(s.slices); len(risks) > 0 {
-		clearBy(s.beside())
-	}
-	for series := range risks {
-		delete(job.lengths, series)
-		s.confined = true
-	}
 }
 
 // firstBlock gives a job its inputs, and leaves in it as many of its first series as one job should take. It returns nil if it has none.
@@ -334,9 +301,12 @@ func (s *survey) firstBlock(job *respan, from []spanned) *respan {
 		}
 	}
 	slices.SortStableFunc(job.inputs, func(a, b spanned) int { return cmp.Compare(firsts[a.file], firsts[b.file]) })
-	var points int64
+	points, most := int64(0), s.jobPoints
+	if job.frees { // a full disk has space for few files at a time
+		most = 1
+	}
 	for i, f := range job.inputs {
-		if cut := firsts[f.file]; points >= s.jobPoints && cut > firsts[job.inputs[i-1].file] {
+		if cut := firsts[f.file]; points >= most && cut > firsts[job.inputs[i-1].file] {
 			maps.DeleteFunc(job.lengths, func(series uint32, _ int64) bool { return series >= cut })
 			job.inputs = job.inputs[:i]
 			break

@@ -39,7 +39,6 @@ func newShelf(t *testing.T, nodes int, now int64) *shelf {
 		sliceNanos: testSliceNanos, now: now, offloaded: math.MinInt64, runPoints: 256, jobPoints: 16 * s.filePoints, calm: math.MaxUint64,
 		keepNanos: func(series uint32) int64 { return s.keeps[series] },
 		holders:   func(window int64) []cluster.NodeID { return holders.Of(3, window) },
-		striped:   func(*file) bool { return false },
 	}
 	return s
 }
@@ -107,6 +106,7 @@ func (s *shelf) step(window int64) bool {
 	sv := survey{spanRule: &s.rule, span: span, slices: s.within(span.First, span.Last()), beside: func() []spanned {
 		return slices.Concat(s.within(span.First-span.Length, span.First-1), s.within(span.Last()+1, span.Last()+span.Length))
 	}}
+	sv.beyond = slices.Values([][]spanned{s.within(math.MinInt64, span.First-span.Length-1), s.within(span.Last()+span.Length+1, math.MaxInt64)})
 	var files []*file
 	for _, f := range sv.slices {
 		files = append(files, f.file)

@@ -1,6 +1,7 @@
 package upkeep
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -38,6 +39,7 @@ type widest struct {
 	cleared   uint64  // the slices up to this one lie where they should
 	unraced   uint64  // the clues.raced that needs no more work
 	working   bool    // its last survey found a job
+	starved   bool    // the holders have no space for that job
 	confined  bool    // see survey
 	witnessed uint64  // the latest slices beside it that it has been reopened for
 	started   []*file // the inputs of its last job
@@ -90,6 +92,14 @@ func (sp *spans) beside(w *widest) (others []*widest) {
 	return others
 }
 
+// beyond returns the others that are not beside w, the nearest first.
+func (sp *spans) beyond(w *widest) []*widest {
+	distance := func(other *widest) int64 { return max(other.span.First-w.span.First, w.span.First-other.span.First) }
+	others := slices.DeleteFunc(slices.Clone(sp.all), func(other *widest) bool { return distance(other) <= cluster.WidestSpan })
+	slices.SortStableFunc(others, func(a, b *widest) int { return cmp.Compare(distance(a), distance(b)) })
+	return others
+}
+
 // busySince returns when a span that has only just got slices was last quiet. It inherits the wait of those that they came from.
 func (sp *spans) busySince(span cluster.Span, now time.Duration) time.Duration {
 	if w := sp.find(span.First); w != nil && w.impatient {
@@ -118,7 +128,6 @@ func (s *Scheduler) observeSpans() {
 		sliceNanos: l.SliceNanos, now: cluster.WindowOf(wall, l.SliceNanos), offloaded: math.MinInt64,
 		runPoints: min(mostSpanPoints, int64(s.FilePoints)), jobPoints: policy{filePoints: int64(s.FilePoints)}.blockPoints(),
 		keepNanos: s.state.KeepNanos, holders: func(window int64) []cluster.NodeID { return l.Holders.Of(s.group, window) },
-		striped: func(f *file) bool { return l.StripeOf(f.Ref, f.Window, f.Extent) != 0 },
 	}
 	grounds := sp.grounds
 	grounds.enabled, grounds.members, grounds.offloadAfter = true, min(placement.Members(l.Topology), 2*cluster.Copies), -1
@@ -138,7 +147,7 @@ func (s *Scheduler) observeSpans() {
 	}
 	if sp.rule.now != before.now || sp.rule.offloaded != before.offloaded {
 		for _, w := range sp.all {
-			if w.span.First <= sp.rule.now && !before.ripe(w.span) {
+			if w.starved || w.span.First <= sp.rule.now && !before.ripe(w.span) {
 				w.reopen()
 			}
 		}
@@ -146,6 +155,13 @@ func (s *Scheduler) observeSpans() {
 	for _, window := range s.windows {
 		if w := sp.add(window.id.First); window.version > w.seen {
 			w.seen, w.stale = window.version, w.stale || sp.rule.matters(window.id)
+		}
+	}
+	for _, w := range sp.all { // a job that waits for space must not keep others from being planned, as they may free some
+		if w.starved || len(w.waiting) > 0 && w.waiting[0].kind == finish {
+			if w.starved = !s.hasSpace(&w.window); w.starved {
+				w.waiting = nil
+			}
 		}
 	}
 }
@@ -204,7 +220,7 @@ func (s *Scheduler) eachDueSurvey(yield func(*widest) bool) {
 		}
 		s.updateCalm(w)
 		urgent := w.raced > w.unraced
-		due := urgent || waiting < mostWaiting && (w.working || w.calm > w.cleared)
+		due := urgent || waiting < mostWaiting && !w.starved && (w.working || w.calm > w.cleared)
 		// A job counts on what lies beside its span.
 		if due && !occupied(w) && s.Runtime.Now() >= w.planAt && !slices.ContainsFunc(s.spans.beside(w), occupied) && !yield(w) {
 			return
@@ -241,7 +257,7 @@ func (s *Scheduler) readClues() {
 				w.busySince = now
 			}
 		}
-		w.stale, w.clues, w.waiting = false, found, nil
+		w.stale, w.clues, w.waiting, w.starved = false, found, nil, false
 		if len(w.running) == 0 {
 			w.countFailure(files, now)
 		}
@@ -353,6 +369,16 @@ func (s *Scheduler) survey(w *widest) error {
 		}
 		return withRuns(beside)
 	}}
+	sv.beyond = func(yield func([]spanned) bool) {
+		for _, other := range s.spans.beyond(w) {
+			far := s.state.SlicesWithin(other.span)
+			failed = cmp.Or(failed, s.state.OpenFiles(far))
+			more := failed == nil && yield(withRuns(far))
+			if state.CloseFiles(far); !more {
+				return
+			}
+		}
+	}
 	job := sv.next()
 	if failed != nil {
 		return failed
@@ -364,9 +390,11 @@ func (s *Scheduler) survey(w *widest) error {
 		s.clear(w, sv.confined)
 		return nil
 	}
-	t := &task{kind: finish, tiers: true, respan: job.plan(rule.sliceNanos)}
+	t := &task{kind: finish, tiers: true, frees: job.frees, respan: job.plan(rule.sliceNanos)}
 	if job.urgent {
 		t.kind = merge
+	} else if job.frees {
+		t.kind = purge
 	}
 	for _, f := range job.inputs {
 		t.files = append(t.files, f.file)

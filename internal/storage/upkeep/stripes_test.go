@@ -82,18 +82,13 @@ func TestTheMergesOfStripesTakeEachRunOnceAndReplaceAllInputs(t *testing.T) {
 
 // In a cell, the first and the third span have the same holders, and only their stripes keep the series off those.
 func TestNoMergeGathersASeriesThatOnlyStripesKeepSpread(t *testing.T) {
-	for _, striped := range []bool{false, true} {
-		s := newShelf(t, 6, 1000)
-		s.rule.holders = func(window int64) []cluster.NodeID {
-			return [][]cluster.NodeID{{1, 2, 3}, {4, 5, 6}}[cluster.SpanAround(window, cluster.SpanStep).Pivot()&1]
-		}
-		s.rule.striped = func(*file) bool { return striped }
-		s.load([]life{{0, 3, 2}}, 0)
-		s.load([]life{{8, 11, 2}}, 0)
-		for s.step(0) {
-		}
-		if want := map[bool]int{false: 1, true: 2}[striped]; len(s.files) != want {
-			t.Errorf("with stripes %v, the series has %d slices, want %d", striped, len(s.files), want)
-		}
+	s := newShelf(t, 6, 1000)
+	s.rule.holders = func(window int64) []cluster.NodeID {
+		return [][]cluster.NodeID{{1, 2, 3}, {4, 5, 6}}[cluster.SpanAround(window, cluster.SpanStep).Pivot()&1]
+	}
+	s.load([]life{{0, 3, 2}}, 0)
+	s.load([]life{{8, 11, 2}}, 0)
+	if s.settle(); len(s.files) != 2 {
+		t.Errorf("the series has %d slices, want 2", len(s.files))
 	}
 }
