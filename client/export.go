@@ -43,6 +43,7 @@ type Export struct {
 	scope  Scope
 	in     *arrowio.Reader
 	stop   func()
+	paused bool
 
 	delivered int64 // points returned by Next
 	breaks    int
@@ -184,6 +185,14 @@ func (e *Export) repeated(row *chart.Line) int {
 }
 
 func (e *Export) nextRow() (*chart.Line, error) {
+	if e.paused {
+		e.paused = false
+		if err := e.open(); errors.Is(err, io.EOF) { // which must not pass for the end
+			return nil, fmt.Errorf("the export could not go on after %d points: %v", e.delivered, err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	for e.stop != nil {
 		row, err := e.in.Next()
 		if err == nil || errors.Is(err, io.EOF) {
@@ -200,8 +209,18 @@ func (e *Export) nextRow() (*chart.Line, error) {
 	return nil, errors.New("the export is closed")
 }
 
+// Pause frees the export's place on its node, which has only a few. Next then goes on from the same point, at the same snapshot.
+// The last piece stays valid.
+func (e *Export) Pause() {
+	if e.stop != nil {
+		e.hangUp()
+		e.in, e.paused = nil, true
+	}
+}
+
 // Close ends the export.
 func (e *Export) Close() {
+	e.paused = false
 	e.release()
 	e.hangUp()
 }

@@ -50,7 +50,7 @@ type pager struct {
 
 func (p *pager) run(ctx context.Context) error {
 	refusal := p.ask(p.whole)
-	if !errors.Is(refusal, OverBudget) || p.whole.Within != "" {
+	if !errors.Is(refusal, OverBudget) || !selectorStart.MatchString(p.whole.Within) {
 		return refusal
 	}
 	fixed, err := p.client.Aggregate(ctx, &AggregateRequest{
@@ -160,7 +160,7 @@ func (p *pager) divideTime(ctx context.Context, matchers []string, start, end in
 // askWithin outwaits an overload, as a failure wastes all earlier pages.
 func (p *pager) askWithin(ctx context.Context, matchers []string, start, end int64) error {
 	scope := p.whole
-	scope.Within, scope.Start, scope.End = selectorOf(matchers), Nanos(start), Nanos(end)
+	scope.Within, scope.Start, scope.End = withMatchers(p.whole.Within, matchers), Nanos(start), Nanos(end)
 	for began := time.Now(); ; {
 		err := p.ask(scope)
 		if !errors.Is(err, Overloaded) || time.Since(began) > DefaultRetryFor || sched.Sleep(ctx, sched.Real, time.Second) != nil {
@@ -190,11 +190,23 @@ func oneOf(label string, values []string) (matcher string, n int) {
 	return series.Quote(label) + "=~" + series.Quote(strings.Join(patterns, "|")), n
 }
 
-func selectorOf(matchers []string) string {
+// selectorStart finds a selector's name, and the brace before its matchers. Either may be missing.
+var selectorStart = regexp.MustCompile(`^\s*([\w:]*)\s*(\{|$)`)
+
+// withMatchers narrows a selector, which may be empty. The new matchers go first, so that the others need not be parsed.
+func withMatchers(selector string, matchers []string) string {
 	if len(matchers) == 0 {
-		return ""
+		return selector
 	}
-	return "{" + strings.Join(matchers, ",") + "}"
+	start := selectorStart.FindStringSubmatch(selector)
+	if start[1] != "" {
+		matchers = append(slices.Clip(matchers), series.NameLabel+"="+series.Quote(start[1]))
+	}
+	rest := "}"
+	if start[2] != "" {
+		rest = "," + selector[len(start[0]):]
+	}
+	return "{" + strings.Join(matchers, ",") + rest
 }
 
 // filter picks at least the series that the matchers leave, and with formulas their devices.
@@ -211,10 +223,13 @@ func (p *pager) filter(matchers []string, formulas []Derived) Filter {
 	for _, d := range formulas {
 		f.Selectors, f.Type = append(f.Selectors, d.Devices), All
 	}
-	if len(formulas) > 0 && !p.wholeDevices && len(matchers) > 0 {
-		matchers = matchers[1:] // no stored series has a formula's name
+	within := p.whole.Within
+	if len(formulas) > 0 { // no stored series has a formula's name, which either may ask for
+		if within = ""; !p.wholeDevices && len(matchers) > 0 {
+			matchers = matchers[1:]
+		}
 	}
-	f.Within = selectorOf(matchers)
+	f.Within = withMatchers(within, matchers)
 	return f
 }
 

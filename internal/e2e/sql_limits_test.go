@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -143,16 +144,30 @@ func TestAPageOfGroupsCountsTowardsSQLsMemory(t *testing.T) {
 	knownbug.Expect(t, "sql_holds_uncounted_memory", broken, `a cursor has taken in \d{7} bytes, of which \d{1,6} are counted`)
 }
 
-// A node runs 16 exports for one client, so that many such cursors leave none for other statements.
+// A node runs 16 exports for one client, so that many open ones would leave none for other statements.
 func TestAnIdleCursorKeepsNoExportOpen(t *testing.T) {
 	t.Parallel()
-	s, c, watch := watchLongSeries(t, 2_000_000, "/api/v1/export")
-	s.leaveCursor(c, exec.NewBudget(256<<20), "SELECT * FROM scada")
-	var broken error
-	if open := watch.open.Load(); open > 0 {
-		broken = fmt.Errorf("open exports: %d", open)
+	const seconds = 2_000_000
+	s, c, watch := watchLongSeries(t, seconds, "/api/v1/export")
+	ctx, budget := t.Context(), exec.NewBudget(256<<20)
+	rows := must(exec.Run(ctx, planOf(ctx, s.snapshotBy(c, budget), budget, "SELECT time_ns, power FROM scada"), inUTC, budget))
+	defer rows.Close()
+	for read, pauseAt := 0, 0; read < seconds; {
+		for _, row := range must(rows.Next(ctx)) {
+			if row[0].Int() != int64(read)*1e9 || row[1].Float() != float64(read)/7 {
+				t.Fatalf("row %d is at %d, and has %v", read, row[0].Int(), row[1].Float())
+			}
+			read++
+		}
+		if read > pauseAt {
+			s.await("end of the export", time.Minute, func() bool { return watch.open.Load() == 0 })
+			pauseAt += seconds / 3
+			s.write(fmt.Sprintf("scada power=-1 %d", int64(pauseAt)*1e9+1)) // after the snapshot
+		}
 	}
-	knownbug.Expect(t, "idle_cursors_hold_up_sql", broken, "open exports: 1")
+	if _, err := rows.Next(ctx); !errors.Is(err, tree.ErrEnd) {
+		t.Errorf("after the last row comes %v", err)
+	}
 }
 
 func TestAWideDatabaseLeavesTheOthersToSQL(t *testing.T) {
@@ -163,35 +178,91 @@ func TestAWideDatabaseLeavesTheOthersToSQL(t *testing.T) {
 	for tag := range 100_001 {
 		fmt.Fprintf(&tags, "plant tag%d=1 1\n", tag)
 	}
-	s.writeSeconds("historian", tags.String())
-	snapshot, _ := s.openSource("wind", 0)
-	knownbug.Expect(t, "one_wide_database_shuts_sql", snapshot.Take(t.Context()), `over_budget: the series have over 100000 pairs .*`)
+	s.writeSeconds("wind/historian", tags.String())
+	s.write("met wind=7 1")
+	server := s.startSQL()
+	a := s.signIn(server, "wind", "")
+	a.want("SELECT power FROM scada", "1500")
+	a.want("SELECT datname FROM pg_database ORDER BY 1", "_none", "wind", "wind/historian")
+	s.signIn(server, "_none", "").want("SELECT wind FROM met", "7")
+	_, err := s.tryToSignIn(server, "postgres", "")
+	s.wantState(err, value.InvalidCatalogName)
+	_, err = s.tryToSignIn(server, "wind/historian", "")
+	s.wantState(err, value.ProgramLimitExceeded)
 }
 
 func TestATableFunctionIsDividedIntoPages(t *testing.T) {
 	t.Parallel()
+	s, paging, pages := newPagedSite(t)
+	s.writeSeconds("other", `m,site=n,id=1 power=-1,mode="other" 3`)
+	open := func(c *client.Client) *source.Snapshot {
+		snapshot := source.Open(source.Config{Client: c, Database: "_none", Memory: exec.NewBudget(16 << 20)})
+		t.Cleanup(snapshot.Close)
+		s.check(snapshot.Take(t.Context()))
+		return snapshot
+	}
+	whole, paged := open(s.client), open(paging) // the pages' own writes come after both
+	const span = "'1970-01-01', '1970-01-01 00:00:09'"
+	for _, call := range []string{
+		"lttb('power', " + span + ", 4)", `lttb('{id!="1"}', ` + span + ", 7)", `states('{site!="x"}', ` + span + ")",
+		`episodes('{site!=""}', ` + span + `, '"wind speed" > 1')`, "sampled('mode', " + span + ", '4 s')",
+	} {
+		statement, before := sqltest.Statement{Text: "SELECT * FROM " + call}, pages.Load()
+		want, got := sqltest.Run(t.Context(), whole, statement), sqltest.Run(t.Context(), paged, statement)
+		if err := errors.Join(sqltest.Differ(statement, want, got), got.Err); err != nil || len(got.Rows) < 10 || pages.Load() < before+3 {
+			t.Errorf("%s gave %d rows in %d requests: %v", call, len(got.Rows), pages.Load()-before, err)
+		}
+	}
+}
+
+func TestPagesKeepWithinTheCallersSelector(t *testing.T) {
+	t.Parallel()
 	s, paging, _ := newPagedSite(t)
-	call := sqltest.Statement{Text: "SELECT count(*) FROM lttb('power', '1970-01-01', '1970-01-02', 4)"}
-	s.check(sqltest.Run(t.Context(), s.snapshotBy(s.client, exec.NewBudget(1<<20)), call).Err)
-	got := sqltest.Run(t.Context(), s.snapshotBy(paging, exec.NewBudget(1<<20)), call)
-	knownbug.Expect(t, "table_functions_refuse_a_fleet", got.Err, "over_budget: too many rows")
+	scope := client.Scope{
+		Selectors: []string{`{_measurement="m"}`}, Derived: []client.Derived{{Name: "twice", Expr: "power * 2", Devices: `{id!=""}`}},
+		Start: "0", End: "12000000000", Snapshot: must(s.client.Schema(t.Context(), client.Filter{})).Snapshot,
+	}
+	for _, scope.Within = range []string{"power", "twice", ` power { site != "s", } `, `{"wind speed"}`, `{__name__=~"t.*|p.*",id=~"1.*"} # a comment`, "{}"} {
+		req := &client.ChartRequest{Scope: scope, Points: 5}
+		linesOf := func(chart *client.Chart) (lines []string) {
+			for _, line := range chart.Lines {
+				lines = append(lines, fmt.Sprint(line))
+			}
+			return lines
+		}
+		var got []string
+		for page, err := range paging.ChartPages(t.Context(), req) {
+			s.check(err)
+			got = append(got, linesOf(page)...)
+		}
+		s.wantPrinted(scope.Within, slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(linesOf(must(s.client.Chart(t.Context(), req)))))...)
+	}
 }
 
 func TestAFilterOnAReportsDaysLeavesItToTheCluster(t *testing.T) {
 	t.Parallel()
-	s, budget := newSite(t, 1), exec.NewBudget(1<<20)
-	s.write("scada,turbine=T1 power=1500 1")
-	isPushedDown := func(condition string) bool {
-		plan := planOf(t.Context(), s.snapshotBy(s.client, budget), budget,
-			"SELECT * FROM (SELECT turbine, date_trunc('day', time) AS day, avg(power) FROM scada GROUP BY 1, 2) report WHERE "+condition)
-		return strings.Contains(strings.Join(exec.Explain(plan, inUTC), "\n"), "aggregate of")
+	s := newSite(t, 1)
+	tables := sqltest.Catalog{s.storeMeasurement("scada", 1, 300)}
+	snapshot, _ := s.openSource("", 0)
+	const daily = "SELECT * FROM (SELECT turbine, date_trunc('day', time) AS day, avg(power) FROM scada GROUP BY 1, 2) r WHERE day = '2024-03-31'"
+	plan, err := compareWithModel(t.Context(), tables, snapshot, sqltest.Statement{Text: daily})
+	s.check(err)
+	s.wantText(plan, "aggregate of", "from 2024-03-29T", "until 2024-04-03T")
+
+	const reports = 400
+	pushed := 0
+	for g, i := sqltest.NewGenerator(*changeSeed, tables...), 0; i < reports; i++ {
+		plan, err := compareWithModel(t.Context(), tables, snapshot, g.FilteredReport())
+		if s.check(err); strings.Contains(plan, "aggregate of") {
+			pushed++
+		}
 	}
-	if !isPushedDown("turbine = 'T1'") {
-		t.Fatal("the cluster does not compute the report at all")
+	if pushed < reports/2 {
+		t.Errorf("only %d of %d reports were pushed down", pushed, reports)
 	}
-	var broken error
-	if !isPushedDown("day >= '1970-01-01'") {
-		broken = errors.New("every row is read")
+	// Dropping rows cuts a line, which dropping its windows does not.
+	const cutLine = "SELECT energy(power, time) FROM scada WHERE time::date = '2024-03-31' GROUP BY time::date"
+	if got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: cutLine}, pushing); !got.Refused() {
+		t.Errorf("%s gave %v, %v", cutLine, got.Rows, got.Err)
 	}
-	knownbug.Expect(t, "filter_on_a_report_reads_all_rows", broken, "every row is read")
 }

@@ -341,7 +341,7 @@ func TestSQLIsWholeOrAnError(t *testing.T) {
 		}
 	}))
 	t.Cleanup(proxy.Close)
-	allowed.Store(1)
+	allowed.Store(2) // to sign in: the database of that name, and then any
 	a := s.signIn(s.startSQL("--url", proxy.URL), "any", "")
 	const sql = "SELECT count(x * y) FROM m"
 	requests := int64(0)

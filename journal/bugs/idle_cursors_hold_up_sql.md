@@ -1,6 +1,6 @@
 # Idle cursors hold up other SQL statements
 
-State: open
+State: fixed
 
 Covers: idle_cursors_hold_up_sql
 
@@ -10,6 +10,7 @@ Covers: idle_cursors_hold_up_sql
 
 **Cause.** A scan keeps its export open while nobody reads it. A node runs 16 exports for one client, and ends a stalled one only after 30 s.
 
-**Fix.** None was tried. A scan would have to close its export when its reader pauses, and go on from there at the same snapshot.
+**Fix.** An export stays open only while its rows are being read. After half a second without a reader, the scan hangs up. It later goes on after its last point, at the same snapshot, as it does when a node fails.
+Only a scan of one field was affected, as the others read a whole page before they give a row. A reader that keeps up pays a timer for each piece of a series. One that pauses pays a new request each time.
 
-**Test.** `TestAnIdleCursorKeepsNoExportOpen` is expected to fail. It shows the open export of one cursor, since the wait itself depends on real time.
+**Test.** `TestAnIdleCursorKeepsNoExportOpen` pauses three times, beside writes, and checks every row.

@@ -1,6 +1,6 @@
 # One wide database shuts SQL for the others
 
-State: open
+State: fixed
 
 Covers: one_wide_database_shuts_sql
 
@@ -10,6 +10,7 @@ Covers: one_wide_database_shuts_sql
 
 **Cause.** `Snapshot.Take` asks for the schema of all databases, at sign-in and for each statement. That look-up ends at 100,000 pairs of a field and a set of labels.
 
-**Fix.** None was tried. It should list the databases, and then ask for the chosen one's schema at the same snapshot.
+**Fix.** A statement asks only for the schema of the database that its connection names. Only a name that has no series leads to a second look-up, of all databases. Their names, as in `pg_database`, come from the values of `_db` and `_rp`.
+The wide database itself still gets `54000`.
 
-**Test.** `TestAWideDatabaseLeavesTheOthersToSQL` is expected to fail.
+**Test.** `TestAWideDatabaseLeavesTheOthersToSQL`. `TestSQLIsWholeOrAnError` signs in with an unknown name, so its proxy now passes two requests for that.

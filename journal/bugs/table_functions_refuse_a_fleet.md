@@ -1,6 +1,6 @@
 # SQL's table functions refuse a fleet
 
-State: open
+State: fixed
 
 Covers: table_functions_refuse_a_fleet
 
@@ -10,6 +10,6 @@ Covers: table_functions_refuse_a_fleet
 
 **Cause.** The functions name their database in `Scope.Within`. The client's pager narrows pages by that same member, so it divides no request that has one.
 
-**Fix.** None was tried. The pager would have to add its matchers to the caller's.
+**Fix.** The pager adds its matchers to the caller's `Within`.
 
-**Test.** `TestATableFunctionIsDividedIntoPages` is expected to fail.
+**Tests.** `TestATableFunctionIsDividedIntoPages` compares all four functions with their undivided answers, beside writes and another database. `TestPagesKeepWithinTheCallersSelector` has the ways to spell a selector.

@@ -32,10 +32,14 @@ func pushAggregate(ctx context.Context, a *tree.Aggregate, s *selection, setting
 	slices.Sort(g.labels)
 	g.labels, g.total = slices.Compact(g.labels), len(a.Groups) == 0
 
-	// A condition on the labels of the groups keeps or drops each group whole.
+	// A condition on the keys keeps or drops each group whole. But a line keeps only to its labels, and runs on into other windows.
 	var ofGroups, ofRows []tree.Expr
+	whole := window
+	if slices.ContainsFunc(a.Calls, func(c tree.AggregateCall) bool { return c.Func.DrawsLines }) {
+		whole = nil
+	}
 	for _, c := range s.rest {
-		if !g.total && s.readsOnly(c, source.Label) && !slices.ContainsFunc(tree.ColumnsOf(c), func(i int) bool { return !slices.Contains(g.labels, s.scan.Columns[i]) }) {
+		if !g.total && s.followsFrom(c, g.labels, whole) {
 			ofGroups = append(ofGroups, c)
 		} else {
 			ofRows = append(ofRows, c)
@@ -52,6 +56,34 @@ func pushAggregate(ctx context.Context, a *tree.Aggregate, s *selection, setting
 	}
 	g.table = s.table
 	return g.node(s, a, ofGroups), nil
+}
+
+// followsFrom reports whether an expression depends only on some labels, and on the key of a window, which may be nil.
+func (s *selection) followsFrom(e tree.Expr, labels []int, window tree.Expr) bool {
+	switch e.(type) {
+	case *tree.Subquery, *tree.Outer:
+		return false
+	case *tree.Column:
+		label, ok := s.column(e, source.Label)
+		return ok && slices.Contains(labels, label)
+	}
+	return isSame(e, window) || !slices.ContainsFunc(tree.Operands(e), func(o tree.Expr) bool { return !s.followsFrom(o, labels, window) })
+}
+
+// isSame knows columns, constants and calls.
+func isSame(x, y tree.Expr) bool {
+	switch x := x.(type) {
+	case *tree.Column:
+		y, ok := y.(*tree.Column)
+		return ok && *x == *y
+	case *tree.Const:
+		y, ok := y.(*tree.Const)
+		return ok && x.Of == y.Of && !x.Value.IsNull() && !y.Value.IsNull() && value.Format(x.Of, x.Value, nil) == value.Format(y.Of, y.Value, nil)
+	case *tree.Call:
+		y, ok := y.(*tree.Call)
+		return ok && x.Func.Name == y.Func.Name && x.Type() == y.Type() && slices.EqualFunc(x.Args, y.Args, isSame)
+	}
+	return false
 }
 
 // node returns a scan of the groups, in the shape of the aggregate's rows. Its keys are worked out from each window's first time.

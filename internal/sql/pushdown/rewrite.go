@@ -85,7 +85,7 @@ func selectionOf(n tree.Node) *selection {
 	s := &selection{scan: scan, table: table}
 	for _, c := range conditions {
 		if !s.narrowTime(c) && !s.narrowLabels(c) {
-			s.rest = append(s.rest, c)
+			s.table, s.rest = s.table.Between(s.rangeOf(testOf(c, false))), append(s.rest, c)
 		}
 	}
 	return s

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/series"
@@ -57,7 +58,7 @@ func newScan(t *Table, columns []int, out *Sink) *scan {
 }
 
 // export calls take with each piece of the fields that are read, until that returns false.
-func (s *scan) export(ctx context.Context, scope client.Scope, take func(client.Points) (bool, error)) (whole bool, _ error) {
+func (s *scan) export(ctx context.Context, scope client.Scope, take func(*client.Export, client.Points) (bool, error)) (whole bool, _ error) {
 	e, err := s.Snapshot.Client.Export(ctx, scope)
 	if err != nil {
 		return false, err
@@ -73,14 +74,25 @@ func (s *scan) export(ctx context.Context, scope client.Scope, take func(client.
 		if s.uses[MemberOf(points.Series)] == nil {
 			continue
 		}
-		if more, err := take(points); !more || err != nil {
+		if more, err := take(e, points); !more || err != nil {
 			return false, err
 		}
 	}
 }
 
+// streamOneField is the one scan that hands over rows while its export is open. It pauses that whenever its reader does.
 func (s *scan) streamOneField(ctx context.Context) error {
-	_, err := s.export(ctx, s.Scope(s.fields), func(points client.Points) (bool, error) {
+	_, err := s.export(ctx, s.Scope(s.fields), func(e *client.Export, points client.Points) (bool, error) {
+		paused := make(chan struct{})
+		idle := time.AfterFunc(s.Snapshot.Patience, func() {
+			defer close(paused)
+			e.Pause()
+		})
+		defer func() {
+			if !idle.Stop() {
+				<-paused
+			}
+		}()
 		return true, s.join(points.Labels, []client.Points{points})
 	})
 	return err
@@ -193,7 +205,7 @@ func (s *scan) scopeOf(devices []map[string]string) (client.Scope, map[series.De
 // readPage adds the rows of a scope, if it fits. wanted, if not nil, are its only devices that count.
 func (s *scan) readPage(ctx context.Context, scope client.Scope, wanted map[series.Device]bool) (whole bool, err error) {
 	s.page.reset(s.room)
-	whole, err = s.export(ctx, scope, func(points client.Points) (bool, error) {
+	whole, err = s.export(ctx, scope, func(_ *client.Export, points client.Points) (bool, error) {
 		if device := series.NewDevice(points.Labels); wanted == nil || wanted[device] {
 			return s.page.add(device, points)
 		}

@@ -8,13 +8,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/plan"
 	"github.com/shardline/shardline/internal/sql/tree"
-	"github.com/shardline/shardline/internal/sql/value"
 )
 
 // Schema is the one that has the tables.
@@ -36,6 +35,8 @@ type Config struct {
 	Memory Memory
 	// PageBytes is the most that a scan holds while it joins fields into rows. The default is 16 MiB.
 	PageBytes int
+	// Patience is how long an export stays open while nobody reads its rows. The default is half a second.
+	Patience time.Duration
 }
 
 // Snapshot is what one statement reads. It is a tree.Catalog, for one goroutine at a time.
@@ -43,7 +44,7 @@ type Config struct {
 type Snapshot struct {
 	Config
 	token     string
-	databases []string
+	databases []string    // once they have been wanted
 	spellings plan.Filter // of the chosen database
 	tables    map[string]*Table
 	release   func()
@@ -52,6 +53,7 @@ type Snapshot struct {
 // Open returns a Snapshot that is still to be taken.
 func Open(cfg Config) *Snapshot {
 	cfg.PageBytes, cfg.Found = cmp.Or(cfg.PageBytes, 16<<20), cmp.Or(cfg.Found, new(atomic.Bool))
+	cfg.Patience = cmp.Or(cfg.Patience, time.Second/2)
 	return &Snapshot{Config: cfg, release: func() {}}
 }
 
@@ -63,21 +65,11 @@ func (s *Snapshot) Take(ctx context.Context) error {
 	if s.tables != nil {
 		return nil
 	}
-	schema, err := s.Client.Schema(ctx, client.Filter{})
+	chosen, measurements, err := s.choose(ctx)
 	if err != nil {
 		return err
 	}
-	byDatabase := map[string][]client.Measurement{}
-	for _, m := range schema.Measurements {
-		name := databaseName(m.Database, m.Policy)
-		byDatabase[name] = append(byDatabase[name], m)
-	}
-	s.databases = slices.Sorted(maps.Keys(byDatabase))
-	chosen, err := s.choose()
-	if err != nil {
-		return err
-	}
-	s.token, s.tables = schema.Snapshot, s.newTables(byDatabase[chosen])
+	s.tables = s.newTables(measurements)
 	if len(s.spellings) == 0 { // there are no points, but a value may still hold
 		name, policy, _ := strings.Cut(chosen, "/")
 		s.spellings = inDatabase(client.Measurement{Database: name, Policy: policy})
@@ -99,34 +91,6 @@ func (s *Snapshot) CheckToken(ctx context.Context) error {
 	return s.Client.CheckToken(ctx)
 }
 
-// databaseName is the same for all the ways in which one database may be stored or asked for.
-func databaseName(name, policy string) string {
-	d, err := series.ParseDatabase(cmp.Or(name, plan.Unnamed), policy)
-	if err != nil { // no write's parameters could give these labels
-		d = series.Database{Name: name, Policy: policy}
-	}
-	if d.Policy == "" {
-		return d.Name
-	}
-	return d.Name + "/" + d.Policy
-}
-
-func (s *Snapshot) choose() (string, error) {
-	name, known := databaseName(s.Database, ""), s.databases
-	if slices.Contains(known, name) {
-		s.Found.Store(true)
-	}
-	if len(known) == 0 || s.Found.Load() {
-		return name, nil
-	}
-	if len(known) == 1 {
-		return known[0], nil
-	}
-	const shown = 20
-	return "", value.Errorf(value.InvalidCatalogName, "database %q does not exist: name one such as %s",
-		s.Database, strings.Join(known[:min(len(known), shown)], ", "))
-}
-
 func (s *Snapshot) newTables(all []client.Measurement) map[string]*Table {
 	byName := map[string][]client.Measurement{}
 	for _, m := range all {
@@ -142,16 +106,6 @@ func (s *Snapshot) newTables(all []client.Measurement) map[string]*Table {
 		tables[name] = newTable(s, byName[names[i]])
 	}
 	return tables
-}
-
-func inDatabase(m client.Measurement) plan.Filter {
-	return plan.Match(series.DatabaseLabel, "=", m.Database).And(plan.Match(series.PolicyLabel, "=", m.Policy))
-}
-
-// Databases returns the names of all that the token can read.
-func (s *Snapshot) Databases(ctx context.Context) ([]string, error) {
-	err := s.Take(ctx)
-	return s.databases, err
 }
 
 // Tables returns their names, sorted.

@@ -94,6 +94,29 @@ func (g *Generator) Report() Statement {
 	return s
 }
 
+// FilteredReport makes a report by windows, and filters on their times: in HAVING, around it, or before it is grouped.
+func (g *Generator) FilteredReport() Statement {
+	const (
+		keys = "date_bin($W, time, $O); date_trunc($U, time); date_trunc($U, time); date_trunc($U, time, $Z); time::date;" +
+			"date_trunc($U, time AT TIME ZONE $Z); (time AT TIME ZONE $Z)::date"
+		tests = "@K $C @M; @K $C @M; @M $C @K; @K BETWEEN @M AND @M; @K IN (@M, @M, @M); @K NOT IN (@M, @M); NOT (@K < @M OR @K > @M);" +
+			"(@K = @M OR @K $C @M); (@K $C @M OR turbine = $T); @K::date $C @M; extract(dow FROM @K) < 5; @K IS NOT NULL"
+		moments = "$M; $M; '2024-01-01'; '2024-03-01'; '2024-03-25'; '2024-03-30'; '2024-03-31'; '2024-04-01'; '2024-10-01'; '2024-11-01'; '2024-11-03'; '2024-11-04'"
+	)
+	key, test := g.fill(g.oneOf(keys), nil, 0), g.oneOf(tests)
+	for strings.Contains(test, "@M") {
+		test = strings.Replace(test, "@M", g.oneOf(moments), 1)
+	}
+	test = g.fill(test, nil, 0)
+	report := fmt.Sprintf("SELECT turbine, %s AS k, sum(power), max(wind) FROM %s", key, pick(g.r, g.tables).Name)
+	ofKey := strings.ReplaceAll(test, "@K", "("+key+")")
+	return Statement{Zone: pick(g.r, Zones), Loose: true, Text: pick(g.r, []string{
+		"SELECT * FROM (" + report + " GROUP BY 1, 2) r WHERE " + strings.ReplaceAll(test, "@K", "k"),
+		report + " GROUP BY 1, 2 HAVING " + ofKey,
+		report + " WHERE " + ofKey + " GROUP BY 1, 2",
+	})}
+}
+
 func clause(keyword string, items []string, between string) string {
 	if len(items) == 0 {
 		return ""
