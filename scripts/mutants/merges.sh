@@ -13,3 +13,7 @@ mutant yield-bound admission/gate/yield.go 'if owed > MostYield {' 'if false {' 
 mutant yield-merge storage/holder/writer.go 'return w.store.cfg.Turns.Yield(ctx)' 'return nil' ./internal/storage/home -run AMergeWaits
 mutant yield-seal-time storage/home/seal.go 'now-s.dueSince < patience' 'patience > 0' ./internal/storage/home -run ASealWaits
 mutant yield-seal-room storage/home/seal.go ' && r.headHasRoom(stats.HeadBytes*100/latestSealPercent)' '' ./internal/storage/home -run PutOffNoSeal
+mutant text-weighs-nothing format/manifest/weight.go 'points + max(0,' 'points + 0*max(0,' ./internal/storage/upkeep -run JobsOfText
+mutant text-copied-whole storage/holder/merge.go 'm.Format < slice.Version5 || !run.IsText()' 'true' ./internal/storage/holder -run FilesOfTextToTheirSize
+mutant text-old-format storage/holder/writer.go 'w.job.Format < slice.Version5 || len(d.texts) == 0' 'len(d.texts) == 0' ./internal/storage/holder -run EndWhereTheyDid
+mutant merge-overruns storage/home/merge.go 'r.overruns.add(merge.Into())' '_ = began' ./internal/storage/home -run HoweverSlow

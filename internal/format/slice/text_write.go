@@ -89,5 +89,13 @@ func (b *Builder) endUnit(data []byte) {
 	b.starts, b.data = append(b.starts, start), appendChecksum(data, start, u.seed(b.run.key))
 }
 
+// EndText ends the last run if it is of text, so that Size counts all its strings. The file is the same without that.
+func (b *Builder) EndText() {
+	if b.run.text {
+		b.endRun()
+		b.run = Run{id: b.run.id}
+	}
+}
+
 // Size returns the bytes of the file so far.
 func (b *Builder) Size() int { return len(b.data) }

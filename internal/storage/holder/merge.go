@@ -192,7 +192,16 @@ func (m *merger) keepsWhole(series *manifest.MergeSeries) bool {
 		return false
 	}
 	first, _ := m.runs[0].Span()
-	return m.Clip == nil && first >= series.KeepFrom && len(m.holes[0]) == 0 && m.runs[0].Len() <= 2*m.MaxPoints
+	return m.Clip == nil && first >= series.KeepFrom && len(m.holes[0]) == 0 && m.weigh(&m.runs[0]) <= 2*m.MaxPoints
+}
+
+// weigh is Writer.weigh for a run. Damage is left for its reader to find.
+func (m *merger) weigh(run *slice.Run) int {
+	if m.Format < slice.Version5 || !run.IsText() {
+		return run.Len()
+	}
+	bytes, _ := run.ExtractedBytes()
+	return int(manifest.Weight(int64(run.Len()), 1, int64(bytes)))
 }
 
 func (m *merger) copy(ctx context.Context, series *manifest.MergeSeries) error {

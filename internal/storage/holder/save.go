@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -43,7 +44,8 @@ func (s *Store) spread(ctx context.Context, ref cluster.FileRef, from []cluster.
 	)
 	pull := &pullRequest{File: ref, Use: use}
 	pull.File.Holders = from
-	pullCtx, cancel := rt.WithTimeout(context.WithoutCancel(ctx), saveTimeout)
+	limit := saveTimeout + time.Duration(ref.Size)*TimePerByte
+	pullCtx, cancel := rt.WithTimeout(context.WithoutCancel(ctx), limit)
 	for _, node := range ref.Holders {
 		rt.Go(func() {
 			_, err := pullMethod.Call(pullCtx, s.cfg.Net, node, pull)
@@ -63,7 +65,7 @@ func (s *Store) spread(ctx context.Context, ref cluster.FileRef, from []cluster.
 			}
 		})
 	}
-	waitErr := rt.Wait(ctx, decided, saveTimeout)
+	waitErr := rt.Wait(ctx, decided, limit)
 	rt.Go(func() {
 		_ = rt.Wait(pullCtx, ended, lastCopyGrace)
 		cancel()

@@ -14,7 +14,7 @@ import (
 const (
 	// textStepPoints have at most 16 MiB of strings.
 	textStepPoints = 4 << 10
-	// So many bytes of strings count as a point towards the size of a file.
+	// So many bytes of strings count as a point towards the size of a file that is older than slice.Version5.
 	stringBytesPerPoint = 8
 )
 
@@ -28,7 +28,9 @@ func (w *Writer) AddText(ctx context.Context, span cluster.Span, apart bool, ser
 		to, before := min(from+textStepPoints, len(t)), d.build().Size()
 		d.builder.AddText(series, t[from:to], all[from:to])
 		d.count(series, t[from:to])
-		d.texts, d.points = append(d.texts, series), d.points+(d.builder.Size()-before)/stringBytesPerPoint
+		if d.texts = append(d.texts, series); w.job.Format < slice.Version5 {
+			d.points += (d.builder.Size() - before) / stringBytesPerPoint
+		}
 	}
 	return ctx.Err()
 }

@@ -22,6 +22,8 @@ import (
 const (
 	saveWidth   = 8
 	saveTimeout = 30 * time.Second
+	// TimePerByte is what storing a file may take besides: a disk that writes 8 MB a second is still in time.
+	TimePerByte = 125 * time.Nanosecond
 	// lastCopyGrace is how long the other holders may go on pulling once enough copies are durable.
 	// A holder that misses it gets the file when it next compares its disk with the manifest.
 	lastCopyGrace = 2 * time.Second
@@ -36,7 +38,7 @@ type Job struct {
 	Holders   func(cluster.Span) []cluster.NodeID
 	InStripe  func(cluster.Span, cluster.Stripe) []cluster.NodeID // the holders for AddStriped
 	Copies    int                                                 // durable before a file counts as built
-	MaxPoints int                                                 // in a file
+	MaxPoints int                                                 // in a file, as a manifest.Weight
 	Sift      bool                                                // whether long runs get tiers, which takes several times as long
 	Cores     int                                                 // that may build tiers at once, if more than one
 	Format    int                                                 // of the slices: slice.Version4, slice.Version5, or else slice.Version
@@ -206,7 +208,7 @@ func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft,
 	if d != nil {
 		// Files end between series, unless one series alone is too long.
 		continues := d.Runs[len(d.Runs)-1].Series == series
-		if d.points >= w.job.MaxPoints && (!continues || d.points >= 2*w.job.MaxPoints) {
+		if weight := w.weigh(d, continues); weight >= w.job.MaxPoints && (!continues || weight >= 2*w.job.MaxPoints) {
 			if err := w.flush(ctx, []shelf{to}); err != nil {
 				return nil, err
 			}
@@ -230,6 +232,17 @@ func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft,
 		w.open[to] = d
 	}
 	return d, nil
+}
+
+// weigh returns a draft's manifest.Weight. Files of older formats end where the releases that wrote them had them end.
+func (w *Writer) weigh(d *draft, continues bool) int {
+	if w.job.Format < slice.Version5 || len(d.texts) == 0 {
+		return d.points
+	}
+	if !continues {
+		d.builder.EndText()
+	}
+	return int(manifest.Weight(int64(d.points), int64(len(d.Runs)), int64(d.builder.Size())))
 }
 
 // saltOf is never zero. Each holder that makes the file itself gets the same.

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/state"
 	"github.com/shardline/shardline/internal/storage/upkeep"
 )
@@ -32,6 +34,7 @@ func (r *replica) merge(ctx context.Context, merges []upkeep.Merge, points int64
 	if err != nil || result.Stale {
 		return cmp.Or(err, upkeep.ErrStale)
 	}
+	r.overruns.forget(merges)
 	r.svc.metrics.mergedPoints.Add(float64(points))
 	index := r.state.Stats().Applied
 	r.svc.Runtime.Go(func() { _ = r.cover(ctx, index) }) // so that charts meet the new files soon; the keeper covers them too
@@ -73,13 +76,53 @@ func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, stripe 
 	if err := r.state.Trim(merge); err != nil || len(merge.Series) == 0 {
 		return nil, err
 	}
-	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, timeLimit(merge, points))
+	began, limit := r.svc.Runtime.Now(), timeLimit(merge, points)<<r.overruns.of(merge.Into())
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, limit)
 	defer cancel()
-	return r.svc.Store.Merge(ctx, merge)
+	files, err := r.svc.Store.Merge(ctx, merge)
+	if err != nil && r.svc.Runtime.Now()-began >= limit {
+		r.overruns.add(merge.Into())
+	}
+	return files, err
+}
+
+// overruns counts the merges of each span that have run out of time since a job of it last ended well. Each doubles the next one's
+// time, as no listing tells how slow a disk is, or how much text a few bytes unpack to.
+type overruns struct {
+	mu     locks.Mutex[overruns]
+	bySpan map[cluster.Span]int
+}
+
+const mostOverruns = 8
+
+func (o *overruns) of(span cluster.Span) int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.bySpan[span]
+}
+
+func (o *overruns) add(span cluster.Span) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.bySpan == nil {
+		o.bySpan = map[cluster.Span]int{}
+	}
+	o.bySpan[span] = min(o.bySpan[span]+1, mostOverruns)
+}
+
+func (o *overruns) forget(merges []upkeep.Merge) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, merge := range merges {
+		delete(o.bySpan, merge.Into())
+	}
 }
 
 func timeLimit(merge *manifest.Merge, points int64) time.Duration {
 	limit := mergeTimeout + time.Duration(points)*mergeTimePerPoint
+	for i := range merge.Inputs {
+		limit += time.Duration(merge.Inputs[i].Size) * holder.TimePerByte
+	}
 	if merge.Sift {
 		limit += time.Duration(points) * siftTimePerPoint
 	}

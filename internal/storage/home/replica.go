@@ -40,6 +40,7 @@ type replica struct {
 	scatter   scatter
 	arriving  arriving
 	overtaken overtaken
+	overruns  overruns
 	staging   staging
 	repairs
 

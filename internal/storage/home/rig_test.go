@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -38,6 +39,7 @@ type rig struct {
 
 	beforeWrite func(ctx context.Context, request []byte) error // if set, it may hold up a part or lose it
 	failCovers  bool
+	mergeTakes  time.Duration
 }
 
 type countingNet struct {
@@ -53,6 +55,11 @@ func (c countingNet) Call(ctx context.Context, to cluster.NodeID, method string,
 		c.rig.fetching++
 		c.rig.mostFetching = max(c.rig.mostFetching, c.rig.fetching)
 		defer func() { c.rig.fetching-- }()
+	}
+	if method == "holder.Merge" && c.rig.mergeTakes > 0 {
+		if err := sched.Sleep(ctx, c.rig.process, c.rig.mergeTakes); err != nil {
+			return nil, err
+		}
 	}
 	if c.rig.failCovers && method == "control.Propose" && len(request) < 64 { // too short for a topology
 		return nil, cluster.Errorf(cluster.BadRequest, "the cover is lost")

@@ -44,12 +44,12 @@ func (b block) part(first, last uint32) block {
 	return block{first, last, slices.DeleteFunc(slices.Clone(b.files), outside)}
 }
 
-// share estimates how many points of some of its files lie in the block. It takes each file's to be evenly spread.
+// share estimates how much of the weight of some of its files lies in the block. It takes each file's to be evenly spread.
 func (b block) share(files []*file) (points int64) {
 	for _, f := range files {
 		inside := int64(min(b.last, f.LastSeries)-max(b.first, f.FirstSeries)) + 1
 		all := int64(f.LastSeries-f.FirstSeries) + 1
-		points += (f.Points*inside + all - 1) / all
+		points += (weigh(f)*inside + all - 1) / all
 	}
 	return points
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -18,7 +19,7 @@ type file = state.LiveFile
 type layer struct {
 	added  uint64
 	files  []*file // by series
-	points int64
+	points int64 // as a weight
 	last   int64 // the time of its latest point
 }
 
@@ -32,7 +33,7 @@ func layersOf(files []*file) (layers []*layer) {
 			layers, reach = append(layers, &layer{added: f.Added, last: f.Last}), 0
 		}
 		l := layers[len(layers)-1]
-		l.files, l.points, reach = append(l.files, f), l.points+f.Points, max(reach, f.LastSeries)
+		l.files, l.points, reach = append(l.files, f), l.points+weigh(f), max(reach, f.LastSeries)
 		l.last = max(l.last, f.Last)
 	}
 	return layers
@@ -63,6 +64,16 @@ func seriesOf(files []*file) (first, last uint32) {
 		first, last = min(first, f.FirstSeries), max(last, f.LastSeries)
 	}
 	return first, last
+}
+
+// weigh returns what a file counts as wherever the size of files and jobs is at stake.
+func weigh(f *file) int64 { return manifest.Weight(f.Points, f.Series, f.Ref.Size) }
+
+func weightOf(files []*file) (weight int64) {
+	for _, f := range files {
+		weight += weigh(f)
+	}
+	return weight
 }
 
 func pointsOf(files []*file) (points int64) {

@@ -84,7 +84,7 @@ func (p policy) mergeWithin(layers []*layer, order func([]*layer) []*layer, gain
 func (p policy) jobFor(layers []*layer, b block, blocks []block) *task {
 	t := &task{kind: merge, files: filesOf(layers), through: newestOf(layers)}
 	t.tiers = p.deservesTiers(t.files)
-	if len(blocks) == 1 || pointsOf(t.files) <= p.filePoints {
+	if len(blocks) == 1 || weightOf(t.files) <= p.filePoints {
 		return t
 	}
 	// A layer that is far smaller than the rest has wider files, and seals and bulk writes know nothing of blocks.

@@ -102,10 +102,10 @@ func (p policy) planFinish(layers []*layer) *task {
 		if from < 0 {
 			continue
 		}
-		to, points := from+1, l.files[from].Points
+		to, points := from+1, weigh(l.files[from])
 		// The files of one long series go together, or they would become layers of their own.
 		for ; to < len(l.files) && (l.files[to].FirstSeries <= l.files[to-1].LastSeries || due(l.files[to]) && points < p.blockPoints()); to++ {
-			points += l.files[to].Points
+			points += weigh(l.files[to])
 		}
 		for from > 0 && l.files[from].FirstSeries <= l.files[from-1].LastSeries {
 			from--

@@ -28,6 +28,7 @@ type week struct {
 	rates  []uint32 // the points that each series has in a seal
 	runs   map[cluster.FileID][]manifest.RunInfo
 
+	pointBytes                      int64 // zero for numbers
 	stored, merged, tiered, largest int64 // points
 }
 
@@ -63,7 +64,8 @@ func (w *week) build(job uint64, runs []manifest.RunInfo, cuts []uint32) (files 
 			files, points = append(files, manifest.Built{Ref: ref}), 0
 		}
 		last := &files[len(files)-1]
-		last.Runs, points = append(last.Runs, run), points+int64(run.Count)
+		last.Runs, points = append(last.Runs, run), points+int64(run.Count)*max(1, w.pointBytes/8)
+		last.Ref.Size += int64(run.Count) * w.pointBytes
 		w.runs[last.Ref.ID] = last.Runs
 	}
 	return files
