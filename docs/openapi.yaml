@@ -518,6 +518,18 @@ paths:
           description: The name is taken.
           content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/tokens/resume:
+    post:
+      operationId: resumeTokens
+      summary: Let the tokens and groups work again that an override has suspended
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200":
+          description: Every node takes them.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/admin/groups:
     post:
       operationId: setGroup
@@ -835,6 +847,7 @@ components:
       properties:
         tokens: {type: array, items: {$ref: "#/components/schemas/Grant"}}
         groups: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+        suspended: {type: boolean, description: Those from before an override allow nothing until they are resumed.}
     NewToken:
       allOf:
         - $ref: "#/components/schemas/Grant"

@@ -112,6 +112,11 @@ func (s *strike) override() error {
 	if err := s.operate(s.ctx, s.spared[0], "admin", "override", s.victim().name, s.nodes[s.Nodes[1]].name, "--accept-data-loss"); err != nil {
 		return err
 	}
+	if !s.Client.Earlier.Load() {
+		if err := s.operate(s.ctx, s.spared[0], "token", "resume"); err != nil {
+			return err
+		}
+	}
 	s.sleep(3 * time.Second)
 	if err := errors.Join(s.eachVictim(func(n *node) error { return os.RemoveAll(n.dir) }), s.start(s.Nodes...)); err != nil {
 		return err

@@ -96,6 +96,9 @@ func (c *overrideCommand) Run(ctx context.Context, parent *adminCommand) error {
 	if result.RetentionSuspended {
 		fmt.Println("retention is suspended, as its rules may be out of date: `shardline admin retention` shows them, and --resume applies them")
 	}
+	if result.TokensSuspended {
+		fmt.Println(tokensSuspended)
+	}
 	if len(result.Stayed) > 0 {
 		fmt.Println("finished an interrupted override; still members, as they answer:", strings.Join(result.Stayed, ", "))
 		return nil

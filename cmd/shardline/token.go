@@ -21,6 +21,7 @@ type tokenCommand struct {
 	List   tokenListCommand   `cmd:"" help:"Show the names, scopes and expiry of tokens and groups."`
 	Revoke tokenRevokeCommand `cmd:"" help:"End a token, or a group's scope, on every node."`
 	Group  tokenGroupCommand  `cmd:"" help:"Set the scope of a group of the identity provider."`
+	Resume tokenResumeCommand `cmd:"" help:"Let the tokens and groups work again that an override has suspended."`
 }
 
 func (*tokenCommand) Help() string {
@@ -89,6 +90,19 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, parent *tokenCommand) erro
 	return node.Revoke(ctx, admin.Revocation{Name: c.Name, Group: c.Group})
 }
 
+const tokensSuspended = "named tokens and groups are suspended, as the override may have lost a revocation: " +
+	"with a node's own admin token, revoke any in `shardline token list` that should not work, and run `shardline token resume`"
+
+type tokenResumeCommand struct{}
+
+func (*tokenResumeCommand) Run(ctx context.Context, parent *tokenCommand) error {
+	node, err := parent.connect(ctx)
+	if err != nil {
+		return err
+	}
+	return node.ResumeTokens(ctx)
+}
+
 type tokenListCommand struct {
 	JSON bool `env:"-" name:"json" help:"Print JSON."`
 }
@@ -104,6 +118,9 @@ func (c *tokenListCommand) Run(ctx context.Context, parent *tokenCommand) error 
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(all)
+	}
+	if all.Suspended {
+		fmt.Fprintln(os.Stderr, tokensSuspended)
 	}
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tKIND\tEXPIRES\tSCOPE")

@@ -386,10 +386,12 @@ func (r *tables) Scan(_ context.Context, space registry.Space, after uint64) (pa
 	return page, err
 }
 
-func (r *tables) Revocations(context.Context) (n uint64, err error) {
-	err = r.call(func() { n = r.revocations })
-	return n, err
+func (r *tables) Terms(context.Context) (terms registry.Terms, err error) {
+	err = r.call(func() { terms.Revocations = r.revocations })
+	return terms, err
 }
+
+func (*tables) ResumeGrants(context.Context) error { return nil }
 
 func (r *tables) AnnounceRevocation(context.Context) error {
 	return r.call(func() { r.revocations++ })

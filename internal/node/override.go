@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/route"
@@ -37,10 +38,25 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		return nil, err
 	}
 	result := &admin.Overridden{Groups: append([]string{}, reply.Names...), RetentionSuspended: len(n.Control.Topology().Suspended) > 0}
+	result.TokensSuspended = n.hasSuspendedGrants(ctx)
 	if reply.Stayed {
 		result.Stayed = req.Lost
 	}
 	return result, nil
+}
+
+// hasSuspendedGrants says yes if it cannot tell.
+func (n *Node) hasSuspendedGrants(ctx context.Context) bool {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, standingLimit)
+	defer cancel()
+	upTo := n.Control.Topology().SuspendedGrants
+	if upTo == 0 {
+		return false
+	}
+	grants, err := n.Leaders.ReadTable(ctx, registry.Grants)
+	return err != nil || slices.ContainsFunc(grants.Items(), func(it registry.Item) bool {
+		return len(it.Value) > 0 && !it.IsRevocation() && it.Version <= upTo
+	})
 }
 
 // overseer returns the first member that is not named and can run an override.
@@ -204,6 +220,9 @@ func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
 	if err := n.doubtStandby(ctx, p); err != nil {
 		return err
 	}
+	if err := n.suspendGrants(ctx, p); err != nil {
+		return err
+	}
 	rt, t := n.cfg.Runtime, p.topology
 	err := sched.Each(rt, len(t.Groups), surveyWidth, func(g int) error {
 		heir, err := n.supersede(ctx, p, cluster.GroupID(g))
@@ -262,6 +281,26 @@ func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
 		return errJustBorn
 	}
 	return err
+}
+
+// suspendGrants returns once no node takes a token whose revocation the registry's heir may lack. A control group that
+// restarts sees to that itself, and gives no lease until then.
+func (n *Node) suspendGrants(ctx context.Context, p *overridePlan) error {
+	if !slices.Contains(p.restarts, registry.Group) || slices.Contains(p.restarts, cluster.ControlGroup) {
+		return nil
+	}
+	cut, err := n.Control.ReadCut(ctx)
+	if err != nil {
+		return err
+	}
+	err = n.Control.Edit(ctx, func(t *cluster.Topology) error {
+		registry.SuspendGrants(t, cut)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return sched.Sleep(ctx, n.cfg.Runtime, registry.RevocationTime)
 }
 
 // noteOverride records that any entry from before now may have been lost.

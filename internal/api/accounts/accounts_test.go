@@ -21,6 +21,7 @@ type tables struct {
 	mu                 sync.Mutex
 	spaces             [registry.Spaces]registry.Table
 	index, revocations uint64
+	suspended          uint64
 }
 
 // link is one node's way to it.
@@ -57,9 +58,13 @@ func (l *link) Scan(_ context.Context, space registry.Space, after uint64) (page
 	return page, err
 }
 
-func (l *link) Revocations(context.Context) (n uint64, err error) {
-	err = l.call(false, func() { n = l.revocations })
-	return n, err
+func (l *link) Terms(context.Context) (terms registry.Terms, err error) {
+	err = l.call(false, func() { terms = registry.Terms{Revocations: l.revocations, SuspendedTo: l.suspended} })
+	return terms, err
+}
+
+func (l *link) ResumeGrants(context.Context) error {
+	return l.call(false, func() { l.suspended = 0 })
 }
 
 func (l *link) AnnounceRevocation(context.Context) error {
@@ -115,6 +120,29 @@ func TestANodeThatIsCutOffTakesNoRevokedToken(t *testing.T) {
 			}
 		})
 	}
+}
+
+// suspend does what an override does.
+func (l *link) suspend() {
+	_ = l.call(false, func() { l.suspended = l.index })
+}
+
+func TestASuspendedTokenAndItsTicketAllowNothingUntilTheyAreResumed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		operator, other, its, token := twoNodes(t)
+		ticket := other.Ticket(token)
+		its.suspend()
+		time.Sleep(registry.RevocationTime)
+		if _, err := admit(t.Context(), other, token); !errors.Is(err, errSuspended) || other.Redeem(&ticket) != nil || other.WasValid(token) {
+			t.Errorf("got %v, and the ticket gives %v", err, other.Redeem(&ticket))
+		}
+		if !must(operator.List(t.Context())).Suspended {
+			t.Error("the list does not say so")
+		}
+		if err := operator.Resume(t.Context()); err != nil || other.Redeem(&ticket) == nil || must(operator.List(t.Context())).Suspended {
+			t.Errorf("it has not been resumed: %v", err)
+		}
+	})
 }
 
 func TestAKnownTokenNeedsNoCallAndOutlastsTheRegistrysGroup(t *testing.T) {

@@ -131,8 +131,20 @@ func (k *Keyring) replace(ctx context.Context, old registry.Item, value []byte) 
 	return out.Clash, sched.Sleep(ctx, k.rt, registry.RevocationTime)
 }
 
+// Resume returns once every node takes the grants that an override has suspended.
+func (k *Keyring) Resume(ctx context.Context) error {
+	if err := k.registry.ResumeGrants(ctx); err != nil {
+		return err
+	}
+	return sched.Sleep(ctx, k.rt, registry.RevocationTime)
+}
+
 // List has the tokens that have expired too.
 func (k *Keyring) List(ctx context.Context) (*access.Grants, error) {
+	terms, err := k.registry.Terms(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if err := k.read(ctx); err != nil {
 		return nil, err
 	}
@@ -145,11 +157,12 @@ func (k *Keyring) List(ctx context.Context) (*access.Grants, error) {
 	slices.SortFunc(items, func(a, b registry.Item) int { return cmp.Compare(a.Key, b.Key) })
 	all := &access.Grants{Tokens: []access.Grant{}, Groups: []access.Grant{}}
 	for _, it := range items {
-		switch {
-		case len(it.Value) == 0, it.IsRevocation():
-		case strings.HasPrefix(it.Key, tokenKey):
+		if len(it.Value) == 0 || it.IsRevocation() {
+			continue
+		}
+		if all.Suspended = all.Suspended || it.Version <= terms.SuspendedTo; strings.HasPrefix(it.Key, tokenKey) {
 			all.Tokens = append(all.Tokens, grantOf(it.Value))
-		default:
+		} else {
 			all.Groups = append(all.Groups, grantOf(it.Value))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,10 @@ const (
 // ErrUnsure says that only Keyring.Await can tell.
 var ErrUnsure = errors.New("the node must ask about the token")
 
+// errSuspended is no 401, at which a sender would drop its points.
+var errSuspended = cluster.Errorf(cluster.Unavailable, "the token is suspended, as an override may have lost its revocation: "+
+	"with a node's own admin token, check `shardline token list`, and run `shardline token resume`")
+
 type hash = [sha256.Size]byte
 
 // Keyring is a node's copy of the grants. A stored grant is its token's hash, which is zero for a group, and then its JSON.
@@ -47,18 +52,20 @@ type Keyring struct {
 
 	// They are apart so that unknown tokens, which wait for the registry's group, hold up no lease.
 	confirming, reading shared
-	revocations         *uint64 // that the copy has, once it has been read; for confirming
+	terms               *registry.Terms // of the copy, once it has been read; for confirming
 
 	mu        sync.RWMutex
 	table     registry.Table
 	byHash    map[hash]*holder
+	suspended uint64        // the version up to which grants are
 	confirmed time.Duration // when the latest lease began
 	wall      time.Time     // the same, as the other clock may stand still in a machine that is suspended
 }
 
 // holder is a token that is compiled at its first use.
 type holder struct {
-	value []byte
+	value   []byte
+	version uint64
 
 	once    sync.Once
 	caller  *access.Caller
@@ -111,6 +118,7 @@ func (k *Keyring) useLease() bool {
 type Ticket struct {
 	caller  *access.Caller
 	digest  uint64
+	version uint64
 	expires time.Time
 }
 
@@ -123,14 +131,14 @@ func (k *Keyring) Ticket(token string) Ticket {
 		return Ticket{}
 	}
 	h.compile()
-	return Ticket{h.caller, k.table.Digest(), h.expires}
+	return Ticket{h.caller, k.table.Digest(), h.version, h.expires}
 }
 
 // Redeem returns the caller that Find would, or nil if only Find can tell.
 func (k *Keyring) Redeem(t *Ticket) *access.Caller {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	if !k.useLease() || t.digest != k.table.Digest() || k.checkExpiry(t.expires) != nil {
+	if !k.useLease() || t.digest != k.table.Digest() || t.version <= k.suspended || k.checkExpiry(t.expires) != nil {
 		return nil
 	}
 	return t.caller
@@ -202,6 +210,9 @@ func (k *Keyring) lookUp(token string) (*access.Caller, error) {
 	if h == nil {
 		return nil, ErrUnsure
 	}
+	if h.version <= k.suspended {
+		return nil, errSuspended
+	}
 	h.compile()
 	return h.caller, errors.Join(h.err, k.checkExpiry(h.expires))
 }
@@ -224,6 +235,9 @@ func (k *Keyring) checkExpiry(expires time.Time) error {
 
 // member gives someone whom the provider has identified the scopes of all their groups.
 func (k *Keyring) member(who *identity) (*access.Caller, error) {
+	if k.suspended != 0 && slices.ContainsFunc(who.groups, func(name string) bool { return k.isSuspended(k.table.Get(groupKey + name)) }) {
+		return nil, errSuspended
+	}
 	if known := who.scoped.Load(); known != nil && known.digest == k.table.Digest() {
 		return known.caller, k.checkExpiry(who.expires)
 	}
@@ -243,6 +257,10 @@ func (k *Keyring) member(who *identity) (*access.Caller, error) {
 	return caller, k.checkExpiry(who.expires)
 }
 
+func (k *Keyring) isSuspended(grant registry.Item) bool {
+	return len(grant.Value) > 0 && grant.Version <= k.suspended
+}
+
 // grantOf allows nothing for an empty value.
 func grantOf(value []byte) (g access.Grant) {
 	_ = json.Unmarshal(value[min(len(value), sha256.Size):], &g)
@@ -253,14 +271,14 @@ func grantOf(value []byte) (g access.Grant) {
 func (k *Keyring) confirm(ctx context.Context) error {
 	return k.confirming.do(ctx, k.rt, func() error {
 		began, wall := k.rt.Now(), k.rt.Wall().Round(0)
-		revocations, err := k.registry.Revocations(ctx)
-		if err == nil && (k.revocations == nil || revocations != *k.revocations) {
+		terms, err := k.registry.Terms(ctx)
+		if err == nil && (k.terms == nil || terms != *k.terms) {
 			err = k.read(ctx)
 		}
 		if err == nil {
 			k.mu.Lock()
 			defer k.mu.Unlock()
-			k.revocations, k.confirmed, k.wall = &revocations, began, wall
+			k.terms, k.suspended, k.confirmed, k.wall = &terms, terms.SuspendedTo, began, wall
 		}
 		return err
 	})
@@ -307,7 +325,7 @@ func (k *Keyring) take(items []registry.Item, anew bool) {
 			delete(k.byHash, hash(old))
 		}
 		if k.table.Set(it); len(it.Value) > sha256.Size && strings.HasPrefix(it.Key, tokenKey) {
-			k.byHash[hash(it.Value)] = &holder{value: it.Value}
+			k.byHash[hash(it.Value)] = &holder{value: it.Value, version: it.Version}
 		}
 	}
 }

@@ -17,8 +17,9 @@ import (
 type Registry interface {
 	Put(ctx context.Context, put *registry.Put) (*registry.Outcome, error)
 	Scan(ctx context.Context, space registry.Space, after uint64) (*registry.Page, error)
-	Revocations(ctx context.Context) (uint64, error)
+	Terms(ctx context.Context) (registry.Terms, error)
 	AnnounceRevocation(ctx context.Context) error
+	ResumeGrants(ctx context.Context) error
 }
 
 // Refusals that have an HTTP status of their own wrap these.

@@ -141,6 +141,18 @@ func TestGroupsGiveTheirScopes(t *testing.T) {
 	}
 }
 
+func TestASuspendedGroupGivesNoScope(t *testing.T) {
+	p := newIssuer(t)
+	k, clock := keyringOf(t, p)
+	token := p.sign(nil)
+	must(admit(t.Context(), k, token))
+	k.registry.(*link).suspend()
+	clock.by.Add(int64(lease))
+	if _, err := admit(t.Context(), k, token); !errors.Is(err, errSuspended) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestOnlyTheProvidersCurrentTokensPass(t *testing.T) {
 	p, foreign := newIssuer(t), newIssuer(t)
 	k, rt := keyringOf(t, p)

@@ -10,10 +10,11 @@ import (
 
 // The endpoints for named tokens, for the groups of an identity provider, and for the audit trail.
 const (
-	TokensPath = "/api/v1/admin/tokens"
-	GroupsPath = "/api/v1/admin/groups"
-	RevokePath = "/api/v1/admin/revoke"
-	AuditPath  = "/api/v1/admin/audit"
+	TokensPath       = "/api/v1/admin/tokens"
+	GroupsPath       = "/api/v1/admin/groups"
+	RevokePath       = "/api/v1/admin/revoke"
+	ResumeTokensPath = "/api/v1/admin/tokens/resume"
+	AuditPath        = "/api/v1/admin/audit"
 )
 
 // NewToken asks for a token.
@@ -56,6 +57,11 @@ func (c *Client) SetGroup(ctx context.Context, g *access.Grant) error {
 // Revoke returns once no node takes what is revoked.
 func (c *Client) Revoke(ctx context.Context, r Revocation) error {
 	return c.do(ctx, http.MethodPost, RevokePath, r, nil)
+}
+
+// ResumeTokens returns once every node takes the tokens and groups that an override has suspended.
+func (c *Client) ResumeTokens(ctx context.Context) error {
+	return c.do(ctx, http.MethodPost, ResumeTokensPath, struct{}{}, nil)
 }
 
 // Audit returns the trail, oldest first.

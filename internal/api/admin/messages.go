@@ -107,4 +107,6 @@ type Overridden struct {
 	Stayed []string `json:"stayed,omitempty"`
 	// RetentionSuspended says that some rules wait until an operator resumes them.
 	RetentionSuspended bool `json:"retention_suspended,omitempty"`
+	// TokensSuspended says the same of named tokens and groups.
+	TokensSuspended bool `json:"tokens_suspended,omitempty"`
 }

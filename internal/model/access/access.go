@@ -34,6 +34,8 @@ type Grant struct {
 type Grants struct {
 	Tokens []Grant `json:"tokens"`
 	Groups []Grant `json:"groups"`
+	// Suspended says that those from before an override allow nothing, until an operator resumes them.
+	Suspended bool `json:"suspended,omitempty"`
 }
 
 // Event is something that someone did, in the audit trail.

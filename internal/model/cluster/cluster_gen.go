@@ -4155,8 +4155,8 @@ func (z Stripe) Msgsize() (s int) {
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(42)
-	var zb0001Mask uint64 /* 42 bits */
+	zb0001Len := uint32(43)
+	var zb0001Mask uint64 /* 43 bits */
 	_ = zb0001Mask
 	if z.RaisedFrom == 0 {
 		zb0001Len--
@@ -4186,73 +4186,77 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x1000000
 	}
-	if z.OwnBackups == nil {
+	if z.SuspendedGrants == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000
 	}
-	if z.BackupLine == 0 {
+	if z.OwnBackups == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000
 	}
-	if z.BackupAddrs == nil {
+	if z.BackupLine == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.StoreTokens == nil {
+	if z.BackupAddrs == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Offload == nil {
+	if z.StoreTokens == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.YieldedAt == 0 {
+	if z.Offload == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Standby == nil {
+	if z.YieldedAt == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
 	}
-	if z.LeftBehind == "" {
+	if z.Standby == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100000000
 	}
-	if z.Lockout == nil {
+	if z.LeftBehind == "" {
 		zb0001Len--
 		zb0001Mask |= 0x200000000
 	}
-	if z.Baton == nil {
+	if z.Lockout == nil {
 		zb0001Len--
 		zb0001Mask |= 0x400000000
 	}
-	if z.BlindBaton == 0 {
+	if z.Baton == nil {
 		zb0001Len--
 		zb0001Mask |= 0x800000000
 	}
-	if z.StepClock == 0 {
+	if z.BlindBaton == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x1000000000
 	}
-	if z.Renames == nil {
+	if z.StepClock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x2000000000
 	}
-	if z.Reigns == nil {
+	if z.Renames == nil {
 		zb0001Len--
 		zb0001Mask |= 0x4000000000
 	}
-	if z.OverrideClock == 0 {
+	if z.Reigns == nil {
 		zb0001Len--
 		zb0001Mask |= 0x8000000000
 	}
-	if z.Metadata == nil {
+	if z.OverrideClock == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x10000000000
 	}
-	if z.HasRules == false {
+	if z.Metadata == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000000
+	}
+	if z.HasRules == false {
+		zb0001Len--
+		zb0001Mask |= 0x40000000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -4421,6 +4425,11 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendUint64(o, z.Revocations)
 		}
 		if (zb0001Mask & 0x2000000) == 0 { // if not omitted
+			// string "SuspendedGrants"
+			o = append(o, 0xaf, 0x53, 0x75, 0x73, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x64, 0x47, 0x72, 0x61, 0x6e, 0x74, 0x73)
+			o = msgp.AppendUint64(o, z.SuspendedGrants)
+		}
+		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
 			// string "OwnBackups"
 			o = append(o, 0xaa, 0x4f, 0x77, 0x6e, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.OwnBackups)))
@@ -4428,12 +4437,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.OwnBackups[za0008])
 			}
 		}
-		if (zb0001Mask & 0x4000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
 			// string "BackupLine"
 			o = append(o, 0xaa, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x4c, 0x69, 0x6e, 0x65)
 			o = msgp.AppendUint32(o, z.BackupLine)
 		}
-		if (zb0001Mask & 0x8000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
 			// string "BackupAddrs"
 			o = append(o, 0xab, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70, 0x41, 0x64, 0x64, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.BackupAddrs)))
@@ -4441,7 +4450,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendString(o, z.BackupAddrs[za0009])
 			}
 		}
-		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "StoreTokens"
 			o = append(o, 0xab, 0x53, 0x74, 0x6f, 0x72, 0x65, 0x54, 0x6f, 0x6b, 0x65, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.StoreTokens)))
@@ -4453,7 +4462,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Offload"
 			o = append(o, 0xa7, 0x4f, 0x66, 0x66, 0x6c, 0x6f, 0x61, 0x64)
 			if z.Offload == nil {
@@ -4466,12 +4475,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "YieldedAt"
 			o = append(o, 0xa9, 0x59, 0x69, 0x65, 0x6c, 0x64, 0x65, 0x64, 0x41, 0x74)
 			o = msgp.AppendUint64(o, z.YieldedAt)
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Standby"
 			o = append(o, 0xa7, 0x53, 0x74, 0x61, 0x6e, 0x64, 0x62, 0x79)
 			if z.Standby == nil {
@@ -4484,12 +4493,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
 			// string "LeftBehind"
 			o = append(o, 0xaa, 0x4c, 0x65, 0x66, 0x74, 0x42, 0x65, 0x68, 0x69, 0x6e, 0x64)
 			o = msgp.AppendString(o, z.LeftBehind)
 		}
-		if (zb0001Mask & 0x200000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
 			// string "Lockout"
 			o = append(o, 0xa7, 0x4c, 0x6f, 0x63, 0x6b, 0x6f, 0x75, 0x74)
 			if z.Lockout == nil {
@@ -4504,7 +4513,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendBool(o, z.Lockout.Over)
 			}
 		}
-		if (zb0001Mask & 0x400000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
 			// string "Baton"
 			o = append(o, 0xa5, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			if z.Baton == nil {
@@ -4522,17 +4531,17 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				o = msgp.AppendUint64(o, z.Baton.Renewals)
 			}
 		}
-		if (zb0001Mask & 0x800000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
 			// string "BlindBaton"
 			o = append(o, 0xaa, 0x42, 0x6c, 0x69, 0x6e, 0x64, 0x42, 0x61, 0x74, 0x6f, 0x6e)
 			o = msgp.AppendUint64(o, z.BlindBaton)
 		}
-		if (zb0001Mask & 0x1000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
 			// string "StepClock"
 			o = append(o, 0xa9, 0x53, 0x74, 0x65, 0x70, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.StepClock)
 		}
-		if (zb0001Mask & 0x2000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
 			// string "Renames"
 			o = append(o, 0xa7, 0x52, 0x65, 0x6e, 0x61, 0x6d, 0x65, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Renames)))
@@ -4561,7 +4570,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x4000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
 			// string "Reigns"
 			o = append(o, 0xa6, 0x52, 0x65, 0x69, 0x67, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Reigns)))
@@ -4573,12 +4582,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x8000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
 			// string "OverrideClock"
 			o = append(o, 0xad, 0x4f, 0x76, 0x65, 0x72, 0x72, 0x69, 0x64, 0x65, 0x43, 0x6c, 0x6f, 0x63, 0x6b)
 			o = msgp.AppendUint64(o, z.OverrideClock)
 		}
-		if (zb0001Mask & 0x10000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
 			// string "Metadata"
 			o = append(o, 0xa8, 0x4d, 0x65, 0x74, 0x61, 0x64, 0x61, 0x74, 0x61)
 			if z.Metadata == nil {
@@ -4591,7 +4600,7 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000000) == 0 { // if not omitted
 			// string "HasRules"
 			o = append(o, 0xa8, 0x48, 0x61, 0x73, 0x52, 0x75, 0x6c, 0x65, 0x73)
 			o = msgp.AppendBool(o, z.HasRules)
@@ -5004,6 +5013,12 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Revocations")
 				return
 			}
+		case "SuspendedGrants":
+			z.SuspendedGrants, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SuspendedGrants")
+				return
+			}
 		case "OwnBackups":
 			var zb0016 uint32
 			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
@@ -5363,7 +5378,7 @@ func (z *Topology) Msgsize() (s int) {
 	} else {
 		s += z.Cells.Msgsize()
 	}
-	s += 16 + msgp.Uint16Size + 16 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
+	s += 16 + msgp.Uint16Size + 16 + msgp.Uint64Size + 12 + msgp.Uint64Size + 16 + msgp.Uint64Size + 11 + msgp.ArrayHeaderSize
 	for za0008 := range z.OwnBackups {
 		s += msgp.StringPrefixSize + len(z.OwnBackups[za0008])
 	}

@@ -110,6 +110,8 @@ type Topology struct {
 
 	// Revocations changes whenever a grant is taken back, and each node then brings its copy of them up to date.
 	Revocations uint64 `msg:",omitempty"`
+	// SuspendedGrants is the index of the registry up to which grants allow nothing, until an operator resumes them. It needs Version8.
+	SuspendedGrants uint64 `msg:",omitempty"`
 
 	// A copy of a cluster's directories has its ID. These tell the backups of the two apart.
 	OwnBackups  []string `msg:",omitempty"` // the latest that release 0.5.0 made, sorted

@@ -44,6 +44,7 @@ func (s *server) serveAccounts(ctx context.Context, registry accounts.Registry, 
 		}
 		return g, keys.SetGroup(ctx, &g)
 	}))
+	mux.Handle("POST "+admin.ResumeTokensPath, change(s, "token resume", func(ctx context.Context, r struct{}) (any, error) { return r, keys.Resume(ctx) }))
 	mux.Handle("POST "+admin.RevokePath, change(s, "token revoke", func(ctx context.Context, r admin.Revocation) (any, error) {
 		if r.Group {
 			return r, keys.RemoveGroup(ctx, r.Name)

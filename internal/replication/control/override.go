@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/placement"
@@ -49,6 +50,7 @@ func (s *state) recovered() *news {
 	t.Adopt(r.Topology.Homes().Placed)
 	t.DoubtRounds()
 	t.DoubtStandby(r.Cut)
+	registry.SuspendGrants(t, r.Cut.Union(s.cut))
 	if t.Standby == nil { // its rules may have been deleted or lengthened since
 		retention.Suspend(t)
 	} else {

@@ -54,13 +54,22 @@ func (c *Client) ReadTable(ctx context.Context, space registry.Space) (*registry
 	return table, nil
 }
 
-// Revocations returns cluster.Topology.Revocations, as of the call or later.
-func (c *Client) Revocations(ctx context.Context) (uint64, error) {
+// Terms returns those of a lease, as of the call or later.
+func (c *Client) Terms(ctx context.Context) (registry.Terms, error) {
 	_, err := c.Control.ReadCut(ctx)
-	return c.Control.Topology().Revocations, err
+	t := c.Control.Topology()
+	return registry.Terms{Revocations: t.Revocations, SuspendedTo: t.SuspendedGrants}, err
 }
 
-// AnnounceRevocation gives that a value which it has never had.
+// ResumeGrants ends their suspension.
+func (c *Client) ResumeGrants(ctx context.Context) error {
+	return c.Control.Edit(ctx, func(t *cluster.Topology) error {
+		t.SuspendedGrants = 0
+		return nil
+	})
+}
+
+// AnnounceRevocation gives cluster.Topology.Revocations a value which it has never had.
 func (c *Client) AnnounceRevocation(ctx context.Context) error {
 	return c.Control.Edit(ctx, func(t *cluster.Topology) error {
 		t.Revocations = t.Version
