@@ -73,6 +73,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [head-layout](head-layout.md) | Unsealed points are columns with shared times |
 | [snapshots](snapshots.md) | A token is the cut itself, and a seal remembers when its points arrived |
 | [pins](pins.md) | A long reader pins one index by lease, and not the floor |
+| [group-clock](group-clock.md) | Waits are counted by a clock in the group's log |
 | [corrections](corrections.md) | A correction is one entry, and a rename is a copy and a conditional erasure |
 | [tombstones](tombstones.md) | A run with a hole is several clipped runs |
 | [delete-ids](delete-ids.md) | One group owns a delete's ID, and what groups remember of deletes is bounded |

@@ -173,7 +173,7 @@ choose() {
   pin | reserve)
     tests=(./internal/storage/home -run 'Export|Disk')
     case $1 in
-    pin) set -- storage/home/floor.go 'Pin: pin,' 'Pin: pin[:0],' ;;
+    pin) set -- storage/home/floor.go 'entry.Pin, entry.Unpin =' '_, entry.Unpin =' ;;
     reserve) set -- storage/space/watch.go 'if len(short) == 0 ||' 'if true ||' ;;
     esac
     ;;

@@ -1,6 +1,6 @@
 # Nodes that keep restarting in turn stop writes
 
-State: open
+State: fixed
 
 **Found by** the tester of [the fix for one such node](restarting_node_stops_all_writes.md).
 
@@ -8,8 +8,8 @@ State: open
 
 **Cause.** A replica counts the floor's wait in memory, and none stayed up for its 65 s.
 
-**What is left to try.** Let a replica that starts ask its peers for their marks and leases, or store in the group's state how long each has waited.
+A lease also aged while its group had no majority. So an idle SQL cursor ended with an explicit error after two of three nodes were paused for 75 s.
 
-A lease also ages while its group has no majority. So an idle SQL cursor ended with an explicit error after two of three nodes were paused for 75 s. Counting only the time in which a group works would mend both.
+**Fix.** The marks and leases are in the group's state, and end by [a clock that its log carries](../group-clock.md). Below cluster version 8 each term still begins them anew.
 
-**Test.** `TestTheFloorRisesWhileNodesRestartInTurn`, which is expected to fail.
+**Tests.** `TestTheFloorRisesAndSparesRenewedSnapshotsWhileAllNodesKeepRestarting`, which takes the place of the one that was expected to fail, and `TestALeaseDoesNotAgeWhileItsGroupHasNoMajority`.

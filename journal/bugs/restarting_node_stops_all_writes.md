@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Only a leader knew which snapshots readers had renewed, so each new term waited a whole 65 s before it raised the floor. With a new term more often than that, the floor never rose. What old snapshots needed filled the index, and seals waited for the floor.
 
-**Fix.** What the floor's wait rests on is known to every replica. Followers note when they hear of a cut, and the leader logs each renewal as a `Renew`. A replica waits anew only after it has loaded a checkpoint, or while the cluster is below version 8.
+**Fix.** The leader logs each renewal as a `Renew`. At first each replica counted the wait in memory, which [failed when all restarted](nodes_restarting_in_turn_stop_writes.md). It is now in the group's state.
 
 | Option | Verdict |
 |---|---|

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -91,24 +91,88 @@ func (r *rig) flapBesideSnapshots(period time.Duration, fail func(*rig, *sim.Mac
 	r.Must(err)
 }
 
-func TestTheFloorRisesWhileNodesRestartInTurn(t *testing.T) {
+// No replica stays up for the floor's delay.
+func TestTheFloorRisesAndSparesRenewedSnapshotsWhileAllNodesKeepRestarting(t *testing.T) {
 	t.Parallel()
-	var broken error
-	size := func(*sim.World) shape { return shape{nodes: 3, groups: 1, windows: 1, floorDelay: 40 * time.Second} }
-	result := simulateShape(1, size, func(r *rig) {
-		for turn := range 18 {
-			r.writeSome()
-			m := r.Machines[turn%3]
-			m.Kill()
-			m.Start()
-			r.Sleep(10 * time.Second)
-		}
-		if stats := r.nodes[r.Machines[0].Process].Home.LocalStats(0); stats.LastChange > 0 && stats.Floor == 0 {
-			broken = errors.New("the floor has not risen")
-		}
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
+	const delay = 40 * time.Second
+	for _, c := range []struct {
+		nodes, atOnce int
+		period        time.Duration
+	}{{3, 1, 4 * time.Second}, {3, 1, 10 * time.Second}, {3, 3, 15 * time.Second}, {1, 1, 15 * time.Second}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			size := func(*sim.World) shape { return shape{nodes: c.nodes, groups: 1, windows: 1, floorDelay: delay} }
+			sim.Seeds(t, 1, func(seed uint64) sim.Result {
+				return simulateShape(seed&^growing, size, func(r *rig) { r.restartBesideSnapshot(c.atOnce, c.period) })
+			})
+		})
 	}
-	knownbug.Expect(t, "nodes_restarting_in_turn_stop_writes", broken, "the floor has not risen")
+}
+
+// restartBesideSnapshot renews a snapshot for five delays of the floor, and goes on for five more.
+func (r *rig) restartBesideSnapshot(atOnce int, period time.Duration) {
+	delay, turn, scope := r.homeTuning.FloorDelay, 0, r.takeSnapshot()
+	stats := func() state.Counters { return r.nodes[r.Machines[0].Process].Home.LocalStats(0) }
+	restartFor := func(renews bool) {
+		for range 2 {
+			changed := stats().LastChange
+			for began := r.World.Now(); r.World.Now()-began < 5*delay/2; {
+				r.writeSome()
+				if renews {
+					r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error { return n.Query.Renew(ctx, &scope) }))
+				}
+				for range atOnce {
+					m := r.Machines[turn%len(r.Machines)]
+					m.Kill()
+					m.Start()
+					turn++
+				}
+				r.Sleep(period)
+			}
+			if floor := stats().Floor; floor < changed {
+				r.World.Failf("the floor is %d, over twice its delay after index %d", floor, changed)
+			}
+		}
+	}
+	restartFor(true)
+	r.Must(r.chartAt(scope))
+	restartFor(false)
+	if err := r.chartAt(scope); !cluster.Is(err, cluster.SnapshotExpired) {
+		r.World.Failf("a snapshot that nobody renews gives %v", err)
+	}
+}
+
+func TestALeaseDoesNotAgeWhileItsGroupHasNoMajority(t *testing.T) {
+	t.Parallel()
+	size := func(*sim.World) shape { return shape{nodes: 3, groups: 3, windows: 1, floorDelay: 40 * time.Second} }
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed&^growing, size, func(r *rig) {
+			scope := r.takeSnapshot()
+			r.writeSome()
+			r.Sleep(5 * time.Second)
+			for _, m := range r.Machines[1:] {
+				m.Process.Pause()
+			}
+			r.Sleep(2 * r.homeTuning.FloorDelay)
+			for _, m := range r.Machines[1:] {
+				m.Process.Resume()
+			}
+			r.Sleep(10 * time.Second)
+			r.Must(r.chartAt(scope))
+		})
+	})
+}
+
+func (r *rig) takeSnapshot() chart.Scope {
+	r.writeSome()
+	scope := chart.Scope{Selectors: []string{anySeries}, Start: math.MinInt64, End: math.MaxInt64, Timeout: requestLimit}
+	_, token, err := r.chart(r.Machines[0], chart.Request{Scope: scope, Method: chart.LTTB, Points: 10})
+	r.Must(err)
+	scope.Snapshot = token
+	return scope
+}
+
+func (r *rig) chartAt(scope chart.Scope) error {
+	_, _, err := r.chart(r.Machines[0], chart.Request{Scope: scope, Method: chart.LTTB, Points: 10})
+	return err
 }

@@ -10,63 +10,56 @@ import (
 // marksPerDelay is how many steps the floor takes in one FloorDelay.
 const marksPerDelay = 16
 
-// keeper raises the floor. An index may be forgotten once no cut that was the latest in the last
-// FloorDelay lies below it. So the leader has a cut cover the index, and then waits on its own clock. The other
-// replicas wait beside it, by the cuts that they hear of, so that a change of leader loses no time.
+// keeper raises the floor. An index may be forgotten once no cut that was the latest in the last FloorDelay lies below
+// it. So the leader has a cut cover the index, and then waits on the group's clock: see state.Waits.
 // A clock that runs fast makes a snapshot expire early, with an error; it never changes an answer.
 type keeper struct {
 	chore
-	heard hearing
-	marks []mark // oldest first
+	term uint64 // in which this replica last led
+
+	// Below cluster.Version8 only the leader knows the waits, and each term begins them anew.
+	waits    state.Waits
+	tickedAt time.Duration
 }
 
-// hearing stays the same for as long as a replica hears of every lease.
-type hearing struct {
-	loads int
-	term  uint64 // only while leases are not logged
+// waiting is a group's waits at some moment.
+type waiting struct {
+	state.Waits
+	now    int64 // what a tick would move the clock to
+	logged bool
 }
 
-type mark struct {
-	index uint64
-	at    time.Duration
-}
+func (r *replica) floorStep() time.Duration { return r.svc.Tuning.FloorDelay / marksPerDelay }
 
-// waitAnewIfUnsure gives readers a whole FloorDelay to renew their leases, if this replica may have missed any.
-func (r *replica) waitAnewIfUnsure(stats state.Counters) {
-	heard := hearing{loads: r.state.Loads()}
-	if !r.logsLeases() {
-		heard.term = stats.Term
+// waiting counts at most two steps since the last tick, since a group that logs none takes no renewals either.
+func (r *replica) waiting() waiting {
+	waits, tickedAt, logged := r.keeper.waits, r.keeper.tickedAt, r.logsWaits()
+	if logged {
+		waits, tickedAt = r.state.OpenWaits()
 	}
-	if k := &r.keeper; k.heard != heard {
-		k.heard, k.marks = heard, nil
-		r.inheritPins()
-	}
+	passed := min(r.svc.Runtime.Now()-tickedAt, 2*(r.floorStep()+patrolEvery))
+	return waiting{waits, waits.Now + int64(max(passed, 1)), logged}
 }
 
-// followFloor keeps a replica that does not lead ready to raise the floor.
-func (r *replica) followFloor() {
-	if r.keeper.busy() || !r.logsLeases() {
-		return
-	}
-	stats, cut, now := r.state.Stats(), r.svc.Control.KnownCut(), r.svc.Runtime.Now()
-	r.waitAnewIfUnsure(stats)
-	if int(r.group) < len(cut) {
-		if stats.LastChange = min(stats.LastChange, cut[r.group]); r.markDue(stats) {
-			r.keeper.marks = append(r.keeper.marks, mark{stats.LastChange, now})
+// beginTerm gives readers a whole FloorDelay to renew the leases that only a former leader knew of.
+func (r *replica) beginTerm(term uint64) {
+	if k := &r.keeper; k.term != term {
+		k.term, k.waits = term, state.Waits{}
+		if r.waiting().Now == 0 {
+			r.inheritPins()
 		}
 	}
-	r.nextFloor() // each forgets what is too old to matter
-	r.leases.held(now, r.svc.Tuning.FloorDelay)
 }
 
 func (r *replica) tidyDue() bool {
 	stats := r.state.Stats()
-	r.waitAnewIfUnsure(stats)
+	r.beginTerm(stats.Term)
 	r.holdShownEdition()
-	r.judgePins()
-	_, unpin := r.changePins(0, 0)
-	return len(unpin) > 0 || r.floorUncovered(stats) || r.markDue(stats) || r.nextFloor() > stats.Floor || len(r.abandonedJobs(stats.Floor)) > 0 ||
-		r.state.ExcessReceipts(r.receiptLimit()) > 0
+	w := r.waiting()
+	r.judgePins(w)
+	_, unpin := r.changePins(w, 0, 0)
+	return len(unpin) > 0 || r.floorUncovered(stats) || r.markDue(w, stats) || r.tickDue(w) || w.Floor(w.now) > stats.Floor ||
+		len(r.abandonedJobs(stats.Floor)) > 0 || r.state.ExcessReceipts(r.receiptLimit()) > 0
 }
 
 // floorUncovered reports whether the latest cut may be one that the group cannot read. A lone node's log can lose the
@@ -76,24 +69,13 @@ func (r *replica) floorUncovered(stats state.Counters) bool {
 	return int(r.group) < len(cut) && cut[r.group] < stats.Floor
 }
 
-func (r *replica) markDue(stats state.Counters) bool {
-	if len(r.keeper.marks) == 0 {
-		return stats.LastChange > stats.Floor
-	}
-	last := r.keeper.marks[len(r.keeper.marks)-1]
-	return stats.LastChange > last.index && r.svc.Runtime.Now()-last.at >= r.svc.Tuning.FloorDelay/marksPerDelay
+func (r *replica) markDue(w waiting, stats state.Counters) bool {
+	last := w.LastMark()
+	return stats.LastChange > max(last.Index, stats.Floor) && w.now >= last.Until-int64(r.svc.Tuning.FloorDelay-r.floorStep())
 }
 
-func (r *replica) nextFloor() (floor uint64) {
-	k := &r.keeper
-	old := func(m mark) bool { return r.svc.Runtime.Now()-m.at >= r.svc.Tuning.FloorDelay }
-	for len(k.marks) > 1 && old(k.marks[1]) {
-		k.marks = k.marks[1:]
-	}
-	if len(k.marks) > 0 && old(k.marks[0]) {
-		floor = k.marks[0].index
-	}
-	return floor
+func (r *replica) tickDue(w waiting) bool {
+	return w.now-w.Now >= int64(r.floorStep()) && len(w.Marks)+len(w.Leases)+len(r.leasesToLog(w)) > 0
 }
 
 func (r *replica) tidy(ctx context.Context) error {
@@ -103,19 +85,26 @@ func (r *replica) tidy(ctx context.Context) error {
 			return err
 		}
 	}
-	if r.markDue(stats) {
+	tick := state.Tick{DelayNanos: int64(r.svc.Tuning.FloorDelay)}
+	if r.markDue(r.waiting(), stats) {
 		if err := r.cover(ctx, stats.LastChange); err != nil {
 			return err
 		}
-		r.keeper.marks = append(r.keeper.marks, mark{stats.LastChange, r.svc.Runtime.Now()})
+		tick.Mark = stats.LastChange
 	}
-	floor := max(r.nextFloor(), stats.Floor)
-	abandoned := r.abandonedJobs(floor)
-	pin, unpin := r.changePins(stats.Floor, floor)
-	receipts := r.state.ExcessReceipts(r.receiptLimit())
-	if floor == stats.Floor && len(abandoned)+len(unpin) == 0 && receipts == 0 {
-		return nil
+	w := r.waiting()
+	tick.Now, tick.Leases = w.now, r.leasesToLog(w)
+	entry := &state.Tidy{Floor: max(w.Floor(w.now), stats.Floor), Receipts: r.state.ExcessReceipts(r.receiptLimit())}
+	entry.Abandoned = r.abandonedJobs(entry.Floor)
+	entry.Pin, entry.Unpin = r.changePins(w, stats.Floor, entry.Floor)
+	if w.logged {
+		entry.Tick = tick
+	} else {
+		r.keeper.waits, r.keeper.tickedAt = w.After(tick, stats.Floor), r.svc.Runtime.Now()
+		if entry.Floor == stats.Floor && len(entry.Abandoned)+len(entry.Unpin) == 0 && entry.Receipts == 0 {
+			return nil
+		}
 	}
-	_, _, err := r.propose(ctx, &state.Tidy{Floor: floor, Abandoned: abandoned, Pin: pin, Unpin: unpin, Receipts: receipts}, nil)
+	_, _, err := r.propose(ctx, entry, nil)
 	return err
 }

@@ -17,8 +17,9 @@ import (
 // revokeRest lets a revoked pin's files leave the disks before the next pin is judged.
 const revokeRest = 2 * time.Second
 
-// leases are the indexes that exports and backups are reading. The leader logs their renewals, so every replica knows them.
-// It pins each as the floor passes it, and unpins it when its lease lapses or is revoked. A lost lease fails its reader, explicitly.
+// leases are the indexes that exports and backups are reading, as far as this replica has been told while it led. The
+// group's state.Waits have those that were logged. The leader pins each as the floor passes it, and unpins it when its
+// lease lapses or is revoked. A lost lease fails its reader, explicitly.
 type leases struct {
 	mu       locks.Mutex[leases]
 	byIndex  map[uint64]*lease
@@ -28,12 +29,12 @@ type leases struct {
 type lease struct {
 	renewed time.Duration
 	revoked error
-	logged  bool // renewed is when a Renew had been applied
+	logged  bool // a Renew was proposed then, and has been applied
 }
 
 var errLeaseLapsed = cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
 
-func (r *replica) logsLeases() bool { return r.svc.Control.Topology().Has(cluster.Version8) }
+func (r *replica) logsWaits() bool { return r.svc.Control.Topology().Has(cluster.Version8) }
 
 func (s *Service) serveHold(ctx context.Context, req *leaders.Question) (*rpc.Empty, error) {
 	r, err := s.leader(req.Group)
@@ -47,24 +48,35 @@ func (s *Service) serveHold(ctx context.Context, req *leaders.Question) (*rpc.Em
 // delay has one of its steps to spare.
 func (r *replica) hold(ctx context.Context, index uint64) error {
 	now, readable := r.svc.Runtime.Now(), r.state.Readable(index)
-	if readable && r.leases.loggedSince(index, now-r.svc.Tuning.FloorDelay/marksPerDelay) {
+	if readable && r.leases.loggedSince(index, now-r.floorStep()) {
 		return nil
 	}
-	if err := r.leases.renew(index, readable, now); err != nil || !r.logsLeases() || index >= r.state.Stats().LastChange {
+	if err := r.leases.renew(index, readable, now); err != nil || !r.logsWaits() || index >= r.state.Stats().LastChange {
 		return err
 	}
 	_, result, err := r.propose(ctx, &state.Renew{Index: index}, nil)
-	if r.heedRenewals(); err == nil && result.Stale {
+	switch {
+	case err != nil:
+		return err
+	case result.Stale:
 		return errLeaseLapsed
 	}
-	return err
+	r.leases.noteLogged(index, now)
+	return nil
 }
 
-// heedRenewals may come late, which only makes a lease longer.
-func (r *replica) heedRenewals() {
-	for _, index := range r.state.TakeRenewals() {
-		r.leases.noteLogged(index, r.svc.Runtime.Now())
+// leasesToLog returns those that no reader renews: a standby's edition, and any from before the group's first tick.
+func (r *replica) leasesToLog(w waiting) []uint64 {
+	if !w.logged {
+		return nil
 	}
+	if w.Now == 0 {
+		return slices.DeleteFunc(r.held(w), func(index uint64) bool { return index >= r.state.Stats().LastChange })
+	}
+	if index, shown := r.shownEdition(); shown && index < r.state.Stats().LastChange && r.state.Readable(index) {
+		return []uint64{index}
+	}
+	return nil
 }
 
 func (l *leases) renew(index uint64, readable bool, now time.Duration) error {
@@ -101,17 +113,20 @@ func (l *leases) loggedSince(index uint64, since time.Duration) bool {
 }
 
 // held returns the indexes whose leases are good, and forgets those that have lapsed.
-func (l *leases) held(now, life time.Duration) []uint64 {
+func (r *replica) held(w waiting) []uint64 {
+	l, now := &r.leases, r.svc.Runtime.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	maps.DeleteFunc(l.byIndex, func(_ uint64, held *lease) bool { return now-held.renewed >= life })
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.byIndex)), func(index uint64) bool { return l.byIndex[index].revoked != nil })
+	maps.DeleteFunc(l.byIndex, func(_ uint64, held *lease) bool { return now-held.renewed >= r.svc.Tuning.FloorDelay })
+	indexes := slices.AppendSeq(w.Leased(w.now), maps.Keys(l.byIndex))
+	slices.Sort(indexes)
+	return slices.DeleteFunc(slices.Compact(indexes), func(index uint64) bool { return l.byIndex[index] != nil && l.byIndex[index].revoked != nil })
 }
 
 func (l *leases) revoke(index uint64, why error, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.byIndex[index] = &lease{renewed: now, revoked: cluster.Errorf(cluster.SnapshotExpired, "the snapshot was given up, as %v", why)}
+	_ = l.set(index, true, lease{renewed: now, revoked: cluster.Errorf(cluster.SnapshotExpired, "the snapshot was given up, as %v", why)}) // or it is already
 }
 
 // inheritPins gives each pin a whole lease.
@@ -123,22 +138,22 @@ func (r *replica) inheritPins() {
 }
 
 // changePins returns what a Tidy that raises the floor must pin, and what it may unpin.
-func (r *replica) changePins(from, to uint64) (pin, unpin []uint64) {
-	held := r.leases.held(r.svc.Runtime.Now(), r.svc.Tuning.FloorDelay)
+func (r *replica) changePins(w waiting, from, to uint64) (pin, unpin []uint64) {
+	held := r.held(w)
 	pins, _ := r.state.Pins()
 	unpin = slices.DeleteFunc(pins, func(index uint64) bool { return slices.Contains(held, index) })
 	return slices.DeleteFunc(held, func(index uint64) bool { return index < from || index >= to }), unpin
 }
 
 // judgePins revokes the oldest pin that takes memory or space which writers may soon need.
-func (r *replica) judgePins() {
+func (r *replica) judgePins(w waiting) {
 	now := r.svc.Runtime.Now()
 	pins, memory := r.state.Pins()
 	if len(pins) == 0 || now < r.leases.judgedAt+revokeRest {
 		return
 	}
 	r.leases.judgedAt = now
-	held, short := r.leases.held(now, r.svc.Tuning.FloorDelay), r.svc.Space.Short()
+	held, short := r.held(w), r.svc.Space.Short()
 	for _, pin := range pins {
 		if !slices.Contains(held, pin) {
 			return // it is about to go

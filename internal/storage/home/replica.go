@@ -70,10 +70,8 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
 	r.start(ctx, &r.hasher, "hash the state", r.state.Unhashed, r.hash)
 	r.dropOrphanedSteps(ctx)
-	r.heedRenewals()
 	if _, err := r.svc.leader(r.group); err != nil { // the entries of one that is behind the cut would hide that
 		r.scatter.forget()
-		r.followFloor()
 		return
 	}
 	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAsDue)

@@ -33,8 +33,14 @@ func (s *Service) Retract(ctx context.Context, group cluster.GroupID, modulus in
 
 // holdShownEdition pins the snapshot that a standby's queries read during a round, whichever nodes are running.
 func (r *replica) holdShownEdition() {
-	if round := r.svc.Control.Topology().StandbyRound(); round != nil && int(r.group) < len(round.Cut) {
-		index := round.Cut[r.group]
+	if index, shown := r.shownEdition(); shown {
 		_ = r.leases.renew(index, r.state.Readable(index), r.svc.Runtime.Now()) // if it is lost, queries say so
 	}
+}
+
+func (r *replica) shownEdition() (index uint64, shown bool) {
+	if round := r.svc.Control.Topology().StandbyRound(); round != nil && int(r.group) < len(round.Cut) {
+		return round.Cut[r.group], true
+	}
+	return 0, false
 }

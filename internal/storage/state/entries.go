@@ -140,6 +140,7 @@ type Tidy struct {
 	Abandoned  []uint64
 	Pin, Unpin []uint64 // indexes
 	Receipts   uint64   // those up to this index go, though the floor has not passed them
+	Tick       Tick     // needs cluster.Version8
 }
 
 // Retain sets the retention rules. The first that matches a series decides. Expired points never return, but once

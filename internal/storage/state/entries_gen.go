@@ -2387,8 +2387,8 @@ func (z *Split) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tidy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Floor)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Abandoned)))
 	for za0001 := range z.Abandoned {
@@ -2403,6 +2403,11 @@ func (z *Tidy) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Unpin[za0003])
 	}
 	o = msgp.AppendUint64(o, z.Receipts)
+	o, err = z.Tick.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Tick")
+		return
+	}
 	return
 }
 
@@ -2494,6 +2499,14 @@ func (z *Tidy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Tick.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tick")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2508,7 +2521,7 @@ func (z *Tidy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tidy) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Abandoned) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Pin) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Unpin) * (msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Abandoned) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Pin) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Unpin) * (msgp.Uint64Size)) + msgp.Uint64Size + z.Tick.Msgsize()
 	return
 }
 

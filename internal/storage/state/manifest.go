@@ -214,6 +214,7 @@ func (m *Move) apply(s *State, _ []byte) *Result {
 func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.closeJobs(func(job uint64) bool { return slices.Contains(t.Abandoned, job) })
 	s.raiseFloor(t)
+	s.tick(t.Tick)
 	s.ReceiptFloor = max(s.ReceiptFloor, t.Receipts)
 	s.receipts.forget(max(s.Floor, s.ReceiptFloor))
 	s.forgetEras()

@@ -58,7 +58,7 @@ func (s *State) header() *storedState {
 	}
 	header.Spans, header.Transfers = s.storedSpans(), s.storedTransfers()
 	header.Registry, header.Bars = s.registry.stored(), s.storedBars()
-	header.Watches = s.watches.stored()
+	header.Watches, header.Waits = s.watches.stored(), s.waits.stored()
 	s.strings.storeIn(&header)
 	return &header
 }
@@ -184,6 +184,9 @@ func (s *State) decode(data []byte) error {
 	s.retypings.add(header.Retypings...)
 	s.restoring, s.splits, s.origin = header.Restoring, header.Splits, header.Origin
 	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
+	if header.Waits != nil {
+		s.waits = *header.Waits
+	}
 	s.lastReplace = s.LastDelete // a snapshot does not tell the two apart
 	s.strings = stringsIn(&header, s.Applied)
 	s.HeadBytes = int64(headBytes) + s.strings.inHeads.bytes()

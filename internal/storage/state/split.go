@@ -60,7 +60,7 @@ func (e *Split) prepare(s *State, index, term uint64) {
 
 // dropParentsPast leaves to the parent what must be counted or granted only once.
 func (s *State) dropParentsPast() {
-	s.splits, s.origin, s.deleteIDs, s.pins = nil, nil, deleteIDs{}, nil
+	s.splits, s.origin, s.deleteIDs, s.pins, s.waits = nil, nil, deleteIDs{}, nil, Waits{}
 	s.dropCopies()
 	s.registry = tables{}
 	s.Adoption, s.LatePoints = Adoption{}, 0 // replicas may differ in the latter

@@ -35,6 +35,7 @@ type State struct {
 	jobs             []uint64     // the indexes of the open jobs, ascending
 	lasting          []LastingJob // those of them that outlast their term
 	pins             []uint64     // ascending, and below the floor
+	waits            Waits
 	receipts         receipts
 	lastReplace      uint64 // see Unreplaced
 	rules            rules
@@ -67,13 +68,12 @@ type State struct {
 	// FetchForWrite, if set, stands in for it in Lookups.
 	Fetch, FetchForWrite Fetch
 
-	// Clock, if set before the first entry, dates the erasures that this replica learns of. It decides nothing that is stored.
+	// Clock, if set before the first entry, dates the erasures and ticks that this replica learns of. It decides nothing that is stored.
 	Clock     interface{ Now() time.Duration }
 	reachedAt time.Duration // when the last checkpoint or entry about bars came
+	tickedAt  time.Duration // when the last checkpoint or Tick did
 
 	liveFrom atomic.Pointer[int64] // see CodeRows; nil until rows may be coded
-
-	renewals renewals
 
 	// WalkBegun, if set before the first entry, is notified when PlanSeal or Hash has work.
 	WalkBegun sched.Signal
@@ -108,7 +108,7 @@ func (s *State) reset() {
 	s.deleteIDs, s.restoring, s.registry = deleteIDs{}, nil, tables{}
 	s.splits, s.origin, s.retypings, s.sparings, s.losses = nil, nil, nil, sparings{}, losses{}
 	s.transfers, s.strings, s.watches = transfers{}, unsealedStrings{}, watches{}
-	s.claims = map[uint64][]uint32{}
+	s.claims, s.waits, s.tickedAt = map[uint64][]uint32{}, Waits{}, s.now()
 	s.sealPlan.Store(nil)
 	s.late = nil
 	s.freezer.open, s.auditing = nil, nil // no entry will change the old series

@@ -206,6 +206,7 @@ type storedState struct {
 	Bars          []Barred          `msg:",omitempty"`
 	Sparings      []Sparing         `msg:",omitempty"` // by series, and then by index
 	Watches       *storedWatches    `msg:",omitempty"`
+	Waits         *Waits            `msg:",omitempty"`
 	Losses        *storedLosses     `msg:",omitempty"`
 
 	Others  []storedOther   `msg:",omitempty"`

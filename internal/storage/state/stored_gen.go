@@ -3209,8 +3209,8 @@ func (z storedSpan) Msgsize() (s int) {
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(32)
-	var zb0001Mask uint32 /* 32 bits */
+	zb0001Len := uint32(33)
+	var zb0001Mask uint64 /* 33 bits */
 	_ = zb0001Mask
 	if z.Registry == nil {
 		zb0001Len--
@@ -3252,21 +3252,25 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x8000000
 	}
-	if z.Losses == nil {
+	if z.Waits == nil {
 		zb0001Len--
 		zb0001Mask |= 0x10000000
 	}
-	if z.Others == nil {
+	if z.Losses == nil {
 		zb0001Len--
 		zb0001Mask |= 0x20000000
 	}
-	if z.Shelved == nil {
+	if z.Others == nil {
 		zb0001Len--
 		zb0001Mask |= 0x40000000
 	}
-	if z.Spans == nil {
+	if z.Shelved == nil {
 		zb0001Len--
 		zb0001Mask |= 0x80000000
+	}
+	if z.Spans == nil {
+		zb0001Len--
+		zb0001Mask |= 0x100000000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -3578,6 +3582,19 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 		if (zb0001Mask & 0x10000000) == 0 { // if not omitted
+			// string "Waits"
+			o = append(o, 0xa5, 0x57, 0x61, 0x69, 0x74, 0x73)
+			if z.Waits == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Waits.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Waits")
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
 			// string "Losses"
 			o = append(o, 0xa6, 0x4c, 0x6f, 0x73, 0x73, 0x65, 0x73)
 			if z.Losses == nil {
@@ -3590,7 +3607,7 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x20000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
 			// string "Others"
 			o = append(o, 0xa6, 0x4f, 0x74, 0x68, 0x65, 0x72, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Others)))
@@ -3602,7 +3619,7 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x40000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
 			// string "Shelved"
 			o = append(o, 0xa7, 0x53, 0x68, 0x65, 0x6c, 0x76, 0x65, 0x64)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Shelved)))
@@ -3614,7 +3631,7 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 				}
 			}
 		}
-		if (zb0001Mask & 0x80000000) == 0 { // if not omitted
+		if (zb0001Mask & 0x100000000) == 0 { // if not omitted
 			// string "Spans"
 			o = append(o, 0xa5, 0x53, 0x70, 0x61, 0x6e, 0x73)
 			o = msgp.AppendArrayHeader(o, uint32(len(z.Spans)))
@@ -4353,6 +4370,23 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Waits":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Waits = nil
+			} else {
+				if z.Waits == nil {
+					z.Waits = new(Waits)
+				}
+				bts, err = z.Waits.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Waits")
+					return
+				}
+			}
 		case "Losses":
 			if msgp.IsNil(bts) {
 				bts, err = msgp.ReadNilBytes(bts)
@@ -4578,6 +4612,12 @@ func (z *storedState) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Watches.Msgsize()
+	}
+	s += 6
+	if z.Waits == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Waits.Msgsize()
 	}
 	s += 7
 	if z.Losses == nil {
