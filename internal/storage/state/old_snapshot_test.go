@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -36,5 +35,7 @@ func TestAReadFromBeforeASealLooksIntoNoSliceOutsideItsRange(t *testing.T) {
 	if err := read(s.Applied); err != nil {
 		t.Fatalf("after the seal: %v", err)
 	}
-	knownbug.Expect(t, "old_snapshot_read_stalls_its_group", read(snapshot), "it has looked into the earlier slice")
+	if err := read(snapshot); err != nil {
+		t.Errorf("before the seal: %v", err)
+	}
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -191,18 +190,19 @@ func (rd *reading) views(old []View, records []*record) []View {
 
 // reading is one Read in progress.
 type reading struct {
-	s          *State
-	index      uint64
-	lastSeal   uint64
-	sel        *Selection
-	unsealing  Unsealing
-	keptSealed bool
-	cutoffs    cutoffs
-	outlined   outlined
-	masked     *record          // the series that masks are about
-	masks      map[*file][]bool // see visible
-	recalled   seekers
-	sure       map[*record]bool // series of which a manifest has shown a point in the span
+	s           *State
+	index       uint64
+	lastSeal    uint64
+	sel         *Selection
+	unsealing   Unsealing
+	keptSealed  bool
+	cutoffs     cutoffs
+	outlined    outlined
+	sealedLater sealedLater
+	masked      *record          // the series that masks are about
+	masks       map[*file][]bool // see visible
+	recalled    seekers
+	sure        map[*record]bool // series of which a manifest has shown a point in the span
 
 	choosingSpared bool
 	choosingLost   bool // see hasLogged
@@ -273,19 +273,45 @@ func (rd *reading) visible(r *record, of run) []bool {
 	if arrivals == nil { // the index is pinned, and this seal took only later points
 		return nil
 	}
-	var runs []run
-	rd.hasRun(r, math.MinInt64, math.MaxInt64, func(run run) bool {
-		if run.file.Sealed == of.file.Sealed {
-			runs = append(runs, run)
-		}
-		return false
-	})
+	runs := rd.runsOfSeal(r, of.file.Sealed)
 	sortRuns(runs)
 	rest := arrivals.visible(r, rd.index, rd.s.LastForget)
 	for _, run := range runs {
 		rd.masks[run.file], rest = rest[:run.Count], rest[run.Count:]
 	}
 	return rd.masks[of.file]
+}
+
+// runsOfSeal looks only into the slices of a seal that came after the index.
+func (rd *reading) runsOfSeal(r *record, seal uint64) (runs []run) {
+	if k := rd.seeker(r); k != nil {
+		for _, run := range k.runs {
+			if run.file.Sealed == seal {
+				runs = append(runs, run)
+			}
+		}
+	}
+	if l := &rd.sealedLater; l.device != r.device || l.applied != rd.s.Applied {
+		*l = sealedLater{r.device, rd.s.Applied, map[uint64][]*file{}}
+		for _, f := range r.device.files {
+			if f.Sealed > rd.index {
+				l.bySeal[f.Sealed] = append(l.bySeal[f.Sealed], f)
+			}
+		}
+	}
+	for _, f := range rd.sealedLater.bySeal[seal] {
+		if run, ok := f.table().runOf(r.id); ok {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// sealedLater is the slices of a device whose seals came after a reading's index, as of an applied one.
+type sealedLater struct {
+	device  *device
+	applied uint64
+	bySeal  map[uint64][]*file
 }
 
 func (rd *reading) fill(views []View, records []*record) {
