@@ -362,7 +362,7 @@ choose() {
       ;;
     lasting-disks)
       tests=(./internal/storage/home)
-      set -- storage/home/job.go 'append(others, r.running...)' 'append(others[:0], r.running...)'
+      set -- storage/home/job.go 'jobs = append(jobs, l.Job)' '_ = l'
       ;;
     copied-damage)
       tests=(./internal/storage/holder)

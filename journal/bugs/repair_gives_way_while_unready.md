@@ -23,6 +23,9 @@ State: fixed
 Each inventory that still listed a damaged file had forgotten which jobs were older than the restore. So the wait for jobs began only after the last file, and took in merges that had begun long after the node's start.
 The first inventory now settles that, and the two waits overlap. That this is enough on starved cores is not proved: merges still give way to queries while a node waits for them.
 
-It showed once more, after `kill`, while the host withheld half of all cores and the cluster was overloaded throughout. A tester also saw restarted nodes wait over 20 s for such a job. Jobs that a restart cuts short may stay open until the floor passes them, which is not traced.
+It showed once more, after `kill`, while the host withheld half of all cores, and a tester saw restarted nodes wait over 20 s for such a job.
 
-**Tests.** `TestRepairsGiveWayToQueriesOnlyWhileNothingIsAtRisk` and `TestJobsThatBeginDuringARestoreDoNotProlongIt`.
+**The wait itself was needless.** A job of over a second asks its holders for their copies just before its entry, and makes up for those that are gone. So a node now waits only for jobs that have asked already, are younger than that, or are steps of a replacement.
+Jobs that a restart had cut short were suspected, but never counted. Having merges stop giving way to queries would only have shortened the wait.
+
+**Tests.** `TestARestartedNodeIsReadyBeforeAnOlderMergeEnds`, `TestRepairsGiveWayToQueriesOnlyWhileNothingIsAtRisk` and `TestJobsThatBeginDuringARestoreDoNotProlongIt`.

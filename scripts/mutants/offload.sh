@@ -17,7 +17,6 @@ mutant offload-heir storage/home/offload.go 'upTo = r.state.Stats().Copied' '' .
 mutant offload-backup backup/describe.go 'f.Ref.Object = nil' '' ./internal/sim/promises -run BackupOfOffloaded
 mutant offload-no-repair storage/state/manifest.go '!ok && !f.ref.Offloaded()' '!ok' ./internal/sim/promises -run CopiesNoOffloaded
 mutant offload-own-limiter gateway/offloaded.go 'return q.gw.farLimiter' 'return q.gw.limiter' ./internal/gateway -run WaitsForAStoreKeepsNothing
-mutant offload-ready storage/home/job.go 'job == r.upload.Load()' 'false' ./internal/sim/promises -run WhileUploadsHang
 mutant offload-promised storage/holder/offloaded.go 'c.promises == promises' 'c.promises >= promises' ./internal/storage/holder -run Offloaded
 mutant offload-copied-store storage/offload/claim.go 'err == nil && !same' 'err == nil && !same && false' ./internal/sim/promises -run MovingToACopy
 mutant offload-left-for-heir storage/offload/progress.go '&& !g.MovesLast()' '&& false' ./internal/sim/promises -run WasLeft

@@ -37,7 +37,7 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 		return nil, err
 	}
 	reply := repair.Inventory{Applied: r.state.Stats().Applied, Overridden: cluster.Leapt(0, s.Host.Status(req.Group).Term)}
-	if jobs := r.liveJobs(); len(jobs) > 0 {
+	if jobs := r.trustingJobs(); len(jobs) > 0 {
 		reply.OldestJob = slices.Min(jobs)
 	}
 	layout, has := s.currentLayout(), r.state.Judge(manifest.Listing{Sound: req.Sound, Damaged: req.Damaged}, req.Checksums)
@@ -74,7 +74,7 @@ func (s *Service) serveHolders(ctx context.Context, req *repair.Group) (*repair.
 	// In this order, a job that ends meanwhile is seen in one or the other.
 	l := s.currentLayout()
 	holders := &repair.Holders{Applied: r.state.Stats().Applied, Version: l.Version}
-	if jobs := r.liveJobs(); len(jobs) > 0 {
+	if jobs := r.trustingJobs(); len(jobs) > 0 {
 		holders.Working, holders.OldestJob = true, slices.Min(jobs)
 	}
 	holders.Alone = r.loneJobs.Load() > 0 && l.DurableCopies() > 1

@@ -156,16 +156,15 @@ func (r *replica) tabulate(files []manifest.Built) []state.LoggedTable {
 	return r.state.Tabulate(files)
 }
 
-// liveJobs returns the jobs whose files may yet be logged.
-func (r *replica) liveJobs() []uint64 {
-	others := r.proposedJobs()
+// trustingJobs returns the jobs that may log files without asking their holders again, and those that could not make
+// their files anew. Only these may count on a copy that a node has lost: see logFiles.
+func (r *replica) trustingJobs() []uint64 {
+	now := r.svc.Runtime.Now()
+	jobs := r.openJobsThat(func(of *countedOn) bool { return of.proposed || now-of.since < recentCopies })
 	for _, l := range r.state.LastingJobs() {
-		others = append(others, l.Job)
+		jobs = append(jobs, l.Job)
 	}
-	r.jobsMu.Lock()
-	defer r.jobsMu.Unlock()
-	// An upload makes none, and a node that starts must not wait for a store.
-	return slices.DeleteFunc(append(others, r.running...), func(job uint64) bool { return job == r.upload.Load() })
+	return jobs
 }
 
 // strayJobs returns the lasting jobs that this node is not working on.

@@ -172,6 +172,19 @@ func TestRestartsNeitherWaitForALongMergeNorUndoIt(t *testing.T) {
 	}
 }
 
+// A node that has no replica starts again with no election, so the merge goes on.
+func TestARestartedNodeIsReadyBeforeAnOlderMergeEnds(t *testing.T) {
+	duringALongMerge(t, 9, func(c *crew, f *sim.Fleet, leader *sim.Machine) {
+		topology, job := c.rigs[leader.ID-1].Control.Topology(), c.last.Job
+		at := slices.IndexFunc(f.Machines, func(m *sim.Machine) bool { return !slices.Contains(topology.Group(0).Replicas, m.ID) })
+		f.Machines[at].Kill()
+		f.Machines[at].Start()
+		f.Sleep(time.Second)
+		f.Await(mergeTime/4, c.rigs[at].Ready)
+		c.rigs[0].require(c.last.Job == job, "the merge has ended too soon to tell")
+	})
+}
+
 func TestAnotherLeaderGoesOnWithALongMerge(t *testing.T) {
 	merged := duringALongMerge(t, 3, func(c *crew, f *sim.Fleet, leader *sim.Machine) {
 		for c.points < devices*layers*pointsPerRun*3/4 {

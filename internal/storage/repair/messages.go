@@ -43,7 +43,7 @@ type Inventory struct {
 	Missing, Surplus []cluster.FileRef
 	Dead             []cluster.FileID
 	Applied          uint64
-	OldestJob        uint64           // of those whose files may yet be logged, or zero
+	OldestJob        uint64           // of those that may count on a copy that the node has lost, or zero
 	Heirs            []cluster.Split  // the group's children, which may need its earlier files
 	Kept             bool             // files are left out of Dead or Offloaded for now
 	Overridden       bool             // an override has restarted the group at some time

@@ -38,7 +38,7 @@ func (a *Auditor) Obstacle() string {
 		if s, failed := a.setbacks[group]; failed {
 			return fmt.Sprintf(": group %d has not listed its files: %v", group, s.err)
 		} else if a.unrestored[group] != 0 {
-			return fmt.Sprintf(": group %d has yet to end a seal or a merge that may count on this node's earlier copies", group)
+			return fmt.Sprintf(": group %d has yet to end a job that may count on this node's earlier copies", group)
 		}
 	}
 	return ""
