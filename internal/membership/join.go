@@ -37,6 +37,7 @@ func (p *Process) find(ctx context.Context) (*membership, error) {
 			}
 		}
 		if p.member.Load() != nil {
+			p.cfg.Waiting(p.Starting())
 			break
 		}
 		if refusal != nil {

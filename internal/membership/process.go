@@ -121,6 +121,14 @@ func Start(cfg Config) (*Process, error) {
 	return p, nil
 }
 
+// Starting returns what a process that has yet to open its node is doing.
+func (p *Process) Starting() string {
+	if p.member.Load() == nil {
+		return "this node is waiting for its cluster; `shardline create` makes a new one"
+	}
+	return "this node is opening its data"
+}
+
 // Close ends the process's writes to its directory.
 func (p *Process) Close() {
 	if m := p.member.Load(); m != nil {

@@ -98,7 +98,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer s.member.Close()
-	s.refuse("this node is waiting for its cluster; `shardline create` makes a new one")
+	s.refuse(s.member.Starting())
 	s.web, err = s.serveHTTP()
 	if err != nil {
 		return err

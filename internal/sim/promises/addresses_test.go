@@ -432,3 +432,20 @@ func TestOldClonesTakeNoPlacesWhileTheClusterIsDown(t *testing.T) {
 		})
 	})
 }
+
+func TestAMemberThatStartsDoesNotAskForANewCluster(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateProcesses(seed, 3, func(r *rig) {
+			member, stranger := r.Machines[0], r.addProcess("nowhere")
+			member.Kill()
+			member.Start()
+			r.Sleep(time.Second)
+			for m, asks := range map[*sim.Machine]bool{member: false, stranger: true} {
+				if reason := r.launches[m.ID].process.Starting(); strings.Contains(reason, "shardline create") != asks {
+					r.World.Failf("node %d says that %s", m.ID, reason)
+				}
+			}
+		})
+	})
+}
