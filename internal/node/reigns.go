@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/consensus"
@@ -18,61 +17,16 @@ import (
 const (
 	// reignPatience is how long a group may be without a leader before its replicas ask why. It also separates their tries.
 	reignPatience = time.Second
-	// rollCallLimit is how long a member may take to answer. One that is wrongly left out costs only a needless reign.
+	// rollCallLimit is how long a member may take to answer. One that is wrongly left out costs a needless reign: see absences.
 	rollCallLimit = 500 * time.Millisecond
 	reignLimit    = 10 * time.Second // for the first heir: see crowning.limit
 	reignWidth    = 8                // groups at once; each heir holds a copy of its state
 )
 
-// crowning is the replica that is halted while it becomes an heir. Its peers would take it for gone, and begin another reign.
-// They wait only so long, as its disk may have stalled.
-type crowning struct {
-	mu    locks.Mutex[crowning]
-	group cluster.GroupID
-	until time.Duration
-	led   map[cluster.GroupID]uint64 // the term of each group's reign when it last had a leader, or was first seen
-}
-
-func (c *crowning) note(reign cluster.Reign, led bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if _, seen := c.led[reign.Group]; led || !seen {
-		if c.led == nil {
-			c.led = map[cluster.GroupID]uint64{}
-		}
-		c.led[reign.Group] = reign.Term
-	}
-}
-
-// limit returns how long the heir of a reign may take. That doubles with each reign before it that gave the group no leader, so
-// one succeeds however large the state is.
-func (c *crowning) limit(group cluster.GroupID, term uint64) time.Duration {
-	const mostDoublings = 6
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	led, seen := c.led[group]
-	if !seen || term < led+cluster.OverrideLeap {
-		return reignLimit
-	}
-	return reignLimit << min((term-led)/cluster.OverrideLeap-1, mostDoublings)
-}
-
-func (c *crowning) set(group cluster.GroupID, until time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.group, c.until = group, until
-}
-
-func (c *crowning) lasts(group cluster.GroupID, now time.Duration) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.group == group && now < c.until
-}
-
 // watchLeaderless restarts the stuck groups whose best log is on this node, until ctx ends.
 func (n *Node) watchLeaderless(ctx context.Context) {
 	rt := n.cfg.Runtime
-	since := map[cluster.GroupID]time.Duration{}
+	since, absent := map[cluster.GroupID]time.Duration{}, map[cluster.GroupID]absences{}
 	for pause := reignPatience / 10; sched.Sleep(ctx, rt, pause) == nil; {
 		n.mu.Lock()
 		replicas := n.replicas
@@ -85,6 +39,7 @@ func (n *Node) watchLeaderless(ctx context.Context) {
 			}
 			led := n.isLed(id)
 			if n.crowning.note(n.Control.Topology().Reign(id), led); led {
+				delete(absent, id)
 				continue
 			}
 			at, known := since[id]
@@ -92,12 +47,14 @@ func (n *Node) watchLeaderless(ctx context.Context) {
 			case !known:
 				still[id] = rt.Now()
 			case rt.Now()-at >= reignPatience && n.Control.InContact():
-				due = append(due, id)
+				if due = append(due, id); absent[id] == nil {
+					absent[id] = absences{}
+				}
 			default:
 				still[id] = at
 			}
 		}
-		n.restartStuck(ctx, due)
+		n.restartStuck(ctx, due, absent)
 		if since, pause = still, reignPatience/10; len(still) == 0 {
 			pause = sched.Beat(rt, reignPatience/2)
 		}
@@ -110,10 +67,10 @@ func (n *Node) isLed(group cluster.GroupID) bool {
 	return s.Leader != 0 && (s.Leader != n.cfg.Net.Self() || s.Leading || s.Stuck || len(s.Voters) != 2)
 }
 
-func (n *Node) restartStuck(ctx context.Context, groups []cluster.GroupID) {
+func (n *Node) restartStuck(ctx context.Context, groups []cluster.GroupID, absent map[cluster.GroupID]absences) {
 	rt, stuck := n.cfg.Runtime, make([]consensus.Survivors, len(groups))
 	_ = sched.Each(rt, len(groups), len(groups), func(i int) error {
-		if survivors, complete := n.rollCall(ctx, groups[i]); survivors.Stuck(complete) {
+		if survivors, complete := n.rollCall(ctx, groups[i], absent[groups[i]]); survivors.Stuck(complete) {
 			stuck[i] = survivors
 		}
 		return nil
@@ -128,23 +85,41 @@ func (n *Node) restartStuck(ctx context.Context, groups []cluster.GroupID) {
 	})
 }
 
+// absences says since when the members of a group with no leader have not answered. Each is awaited for as long as a reign
+// without it would take, which is next to nothing unless the state is large. So the choice loses at most that time.
+type absences map[cluster.NodeID]time.Duration
+
+// awaits is told whether a member has answered. Its last pulse dates the first silence.
+func (n *Node) awaits(absent absences, group cluster.GroupID, member cluster.NodeID, answered bool) bool {
+	now := n.cfg.Runtime.Now()
+	if answered {
+		absent[member] = now
+		return false
+	}
+	if _, known := absent[member]; !known {
+		absent[member] = n.Control.Router().Peers().Pulses.HeardAt(member)
+	}
+	return absent[member] != 0 && now-absent[member] < n.Host.ReignTime(group)
+}
+
 // rollCall returns the replicas of a group that answer and have space, and whether those are all that its layout names. It returns
-// none while an heir is at work, or during an override, which stops groups on purpose, and may stop the control group before a reign has begun.
-func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus.Survivors, complete bool) {
+// none while an heir is at work or a member is awaited, or during an override, which stops groups on purpose, and may stop the control group before a reign has begun.
+func (n *Node) rollCall(ctx context.Context, group cluster.GroupID, absent absences) (_ consensus.Survivors, complete bool) {
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, rollCallLimit)
 	defer cancel()
 	t := n.Control.Topology()
 	members := notRemoved(t, t.Group(group).Members())
-	replies := make([]*standingReply, len(members))
+	replies, answered := make([]*standingReply, len(members)), make([]bool, len(members))
 	_ = sched.Each(n.cfg.Runtime, len(members), len(members), func(i int) error {
-		if reply, err := n.askStanding(ctx, members[i], group); err == nil && (reply.Overriding || reply.Running && !reply.DiskFull) {
+		reply, err := n.askStanding(ctx, members[i], group)
+		if answered[i] = err == nil; err == nil && (reply.Overriding || reply.Running && !reply.DiskFull) {
 			replies[i] = reply
 		}
 		return nil
 	})
-	survivors := consensus.Survivors{}
+	survivors, waits := consensus.Survivors{}, false
 	for i, reply := range replies {
-		if reply == nil {
+		if waits = n.awaits(absent, group, members[i], answered[i]) || waits; reply == nil {
 			continue
 		}
 		if reply.Overriding {
@@ -155,11 +130,15 @@ func (n *Node) rollCall(ctx context.Context, group cluster.GroupID) (_ consensus
 		}
 		survivors[members[i]] = reply.Standing
 	}
+	if waits {
+		return nil, false
+	}
 	return survivors, !slices.Contains(replies, nil)
 }
 
 // beginReign makes this node's replica the heir, if it has all that was confirmed.
 func (n *Node) beginReign(ctx context.Context, group cluster.GroupID, survivors consensus.Survivors, partner cluster.NodeID) error {
+	running := ctx // it may wait for the heirs of other groups, however large they are
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, n.crowning.limit(group, n.Control.Topology().Reign(group).Term+cluster.OverrideLeap))
 	defer cancel()
 	if err := n.requireConfirmed(ctx, group); err != nil { // a claim would stop the replicas that do have it
@@ -179,7 +158,7 @@ func (n *Node) beginReign(ctx context.Context, group cluster.GroupID, survivors 
 	if err := n.requireConfirmed(ctx, group); err != nil { // only now can neither the cut nor the log change
 		return err
 	}
-	_, err := n.revive(ctx, &revival{Ballot: ballot{group, reign.Term}, Partner: partner})
+	_, err := n.revive(running, &revival{Ballot: ballot{group, reign.Term}, Partner: partner})
 	return err
 }
 

@@ -79,7 +79,7 @@ func (n *Node) handleOverrides() {
 	methodStanding.Handle(net, func(_ context.Context, q *route.Question) (*standingReply, error) {
 		standing, err := n.Host.Standing(q.Group)
 		disk, now := n.Space.Disk().Usage(), n.cfg.Runtime.Now()
-		overriding := now < time.Duration(n.overridingTill.Load()) || n.crowning.lasts(q.Group, now)
+		overriding := now < time.Duration(n.overridingTill.Load()) || n.crowning.lasts(q.Group, n.Host.Progress(q.Group), now)
 		return &standingReply{err == nil, standing, overriding, disk.Free < disk.CheckpointBytes || n.Host.RefusesCheckpoints()}, nil
 	})
 	methodSupersede.Handle(net, func(_ context.Context, b *ballot) (*raftlog.Position, error) {
@@ -188,8 +188,8 @@ func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
 		return nil, err
 	}
 	defer n.changing.Release()
-	n.crowning.set(group, n.cfg.Runtime.Now()+n.crowning.limit(group, r.Ballot.Term))
-	defer n.crowning.set(group, 0)
+	n.crowning.begin(r.Ballot, n.Host.Progress(group), n.cfg.Runtime.Now())
+	defer func() { n.crowning.end(n.cfg.Runtime.Now()) }()
 	var err error
 	if group == cluster.ControlGroup {
 		err = n.service.Override(ctx, succession, &control.Recovery{Topology: &r.Topology, Cut: r.Cut, Lost: r.Abandoned})

@@ -1,6 +1,6 @@
 # A group with a very large state had no leader for a minute
 
-State: partly fixed
+State: fixed
 
 **Found by** the large target, at `76c7f6a3`, once. 1,682 posts failed after 30 s of tries, and so did the charts that needed the group.
 
@@ -17,8 +17,13 @@ State: partly fixed
 **Cause,** by reading the code beside those logs. A member that misses a roll call of 500 ms is left out, which is meant to cost only a needless reign. But an heir writes and sends its whole state, and its peers wait a fixed 10 s for the first. Here each step took about 20 s, so the reigns overtook each other.
 We did not find why the nodes missed their pings. Their memory is the likely reason.
 
-**Done so far.** In the simulation, a group whose checkpoints took 20 s had no leader for as long as it ran, three minutes. An heir's time now doubles with each reign that gave no leader, and the third succeeds. Snapshots write a device's buried times once, which by count makes such a state a third as large.
+**First fix.** An heir's time doubled with each reign that gave no leader, so the third succeeded. Snapshots write a device's buried times once, which by count makes such a state a third as large.
 
-**What would end it.** Peers wait for an heir for as long as its checkpoint grows. A reign with an empty partner waits longer for a silent member that has the data. And a state is encoded without holding its lock.
+**Fix.**
 
-**Tests.** `TestAnHeirWithALargeStateIsNotDeposed` requires a leader in the end, which failed before, and still shows the reigns that overtake each other.
+- Peers wait for an heir for as long as it encodes, stores or loads its state. The limit is now on standing still, and is at least twice what that node took for a reign that was overtaken.
+- No reign begins without a silent member until that has been silent for as long as the reign would take: a second for each 32 MiB of state. If it is gone for good, the outage at most doubles. Below 8 MiB nothing changes.
+- An heir waits for those of its node's other groups. It used to give up after 10 s, and claim again.
+
+**Tests.** `TestAnHeirWithALargeStateIsNotDeposed` and `TestAGroupWithALargeStateWaitsForAMemberRatherThanBeginAReign`.
+The first used to stall each disk for 40 s before its checkpoint's first byte, which no peer can tell from a disk that hangs. It now writes slowly. `TestSomeHeirOutlastsDisksThatAlwaysStall` keeps the stalls, and requires a leader as before.

@@ -276,6 +276,9 @@ func (ps *Pulses) Of(id cluster.NodeID, now time.Duration) Partner {
 	}
 }
 
+// HeardAt returns when a node's last pulse came, or zero.
+func (ps *Pulses) HeardAt(id cluster.NodeID) time.Duration { return ps.get(id).heard }
+
 // Failing reports whether a node is silent, or is stuck, or its disk is, by the time that this node's takes.
 func (ps *Pulses) Failing(id cluster.NodeID, ownDisk time.Duration) bool {
 	p := ps.get(id)

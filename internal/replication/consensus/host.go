@@ -88,6 +88,7 @@ type Tuning struct {
 	CheckpointBytes   int64 // of log between checkpoints, at least
 	CheckpointEntries int64 // between checkpoints, at most
 	ChunkBytes        int64 // of a checkpoint in one call
+	SyncBytes         int64 // of a checkpoint in one sync
 	// Hinder, if set, is called before a state machine applies entries. A simulation makes it wait.
 	Hinder func(cluster.GroupID)
 }
@@ -179,7 +180,10 @@ func Open(cfg Config) (*Host, error) {
 	if h.unsure == nil {
 		h.unsure = func(cluster.GroupID) bool { return false }
 	}
-	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand, Self: h.self, MayReuse: cfg.ReusesLog}
+	diskCfg := raftlog.Config{
+		FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, SyncBytes: cfg.Tuning.SyncBytes,
+		Rand: h.rt.Rand, Self: h.self, MayReuse: cfg.ReusesLog,
+	}
 	h.wasAlone = cfg.OnlyCopy || raftlog.WasSoleVoter(diskCfg)
 	var err error
 	h.disk, h.stored, err = raftlog.Open(diskCfg)

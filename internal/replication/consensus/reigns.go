@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -18,6 +19,25 @@ func (h *Host) Outdate(group cluster.GroupID, reign uint64) {
 func (h *Host) Holds(at cluster.Position) (holds bool) {
 	_ = h.with(at.Group, func(r *replica) { holds = r.diverged == "" && r.store.holds(at) })
 	return holds
+}
+
+// Progress rises while a replica encodes, stores or loads its state, also once it is halted. It never waits.
+func (h *Host) Progress(group cluster.GroupID) uint64 {
+	progress := h.disk.CheckpointProgress(group)
+	if r, err := h.replica(group); err == nil {
+		if w, ok := r.sm.(Working); ok {
+			progress += w.Progress()
+		}
+	}
+	return progress
+}
+
+// ReignTime returns about how long the size of a group's state would make a reign take. It is zero for a small one.
+func (h *Host) ReignTime(group cluster.GroupID) time.Duration {
+	const perStep = 250 * time.Millisecond // two nodes store and load it in turn
+	var bytes int64
+	_ = h.with(group, func(r *replica) { bytes = r.lastingBytes + r.buffered })
+	return time.Duration(h.disk.StepsOf(bytes)) * perStep
 }
 
 // holds needs no more than one entry of the position's term, from its index on. That entry's leader made the committed

@@ -45,12 +45,13 @@ func (l *Log) WriteCheckpoint(group cluster.GroupID, cp Checkpoint, data []byte)
 	}
 	_, err = file.Write(head)
 	for first := true; err == nil && (first || len(data) > 0); first = false {
-		n := min(len(data), syncStepBytes)
+		n := min(len(data), int(l.stepBytes()))
 		_, err = file.Write(data[:n])
 		if err == nil {
 			err = file.SyncData()
 		}
 		data = data[n:]
+		l.steps.note(group)
 	}
 	err = errors.Join(err, file.Close())
 	if err == nil {

@@ -68,6 +68,7 @@ type Config struct {
 	FS           vfs.FS
 	Dir          string
 	SegmentBytes int64
+	SyncBytes    int64 // of a checkpoint at once; zero is the default
 	Rand         func() uint64
 	Self         cluster.NodeID
 	// MayReuse, if set, reports whether the node will never run a release that cannot read reused segments. It must not wait.
@@ -78,6 +79,7 @@ type Config struct {
 // The rest is safe at any time.
 type Log struct {
 	cfg         Config
+	steps       stepCounts
 	states      map[cluster.GroupID]*State
 	first, last uint64 // segment numbers
 	valid       int64  // bytes of the last segment, up to the end of its last batch

@@ -3,14 +3,12 @@ package promises
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/durable"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
@@ -50,9 +48,13 @@ func (r *rig) reignsAfterASlowHeir(home []*sim.Machine, least, most time.Duratio
 	for _, m := range home {
 		onCheckpoint(m, func() error { m.Process.Sleep(r.World.Between(least, most)); return nil })
 	}
+	return r.reignsAfterTheFirst(home, returnLimit)
+}
+
+func (r *rig) reignsAfterTheFirst(home []*sim.Machine, claimLimit time.Duration) uint64 {
 	home[0].Kill()
 	putBack(home[1], home[1].Disk)
-	r.Await(returnLimit, func() error {
+	r.Await(claimLimit, func() error {
 		if len(r.topology().Reigns) == 0 {
 			return errors.New("nobody has claimed the group")
 		}
@@ -75,18 +77,65 @@ func TestASlowHeirIsNotDeposed(t *testing.T) {
 	})
 }
 
-// A state of gigabytes takes about 20 s to store.
+// Each heir stands still for longer than the first may.
+func TestSomeHeirOutlastsDisksThatAlwaysStall(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return apart(seed, func(r *rig, _, home []*sim.Machine) { r.reignsAfterASlowHeir(home, 18*time.Second, 22*time.Second) })
+	})
+}
+
+// enlargeState has the group's state count as one of gigabytes, which is stored in so many steps.
+func (r *rig) enlargeState(home []*sim.Machine, steps int64) {
+	r.writeFor(time.Second)
+	var size int64
+	for _, m := range home {
+		for _, led := range r.nodes[m.Process].Home.Led() {
+			size = int64(len(led.State().Snapshot()))
+		}
+	}
+	r.logTuning.SyncBytes = max(1, size/steps)
+	for _, m := range home {
+		putBack(m, m.Disk)
+		r.Await(recoveryLimit, r.ready)
+	}
+}
+
 func TestAnHeirWithALargeStateIsNotDeposed(t *testing.T) {
 	t.Parallel()
-	var broken error
-	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, _, home []*sim.Machine) {
-			if n := r.reignsAfterASlowHeir(home, 18*time.Second, 22*time.Second); n > 0 {
-				broken = fmt.Errorf("%d reigns have followed the first", n)
+			const steps = 100
+			r.enlargeState(home, steps)
+			for _, m := range home {
+				m.Disk.OnSync = func(path string) {
+					if strings.Contains(path, ".checkpoint") {
+						m.Process.Sleep(r.World.Between(18*time.Second, 22*time.Second) / steps)
+					}
+				}
+			}
+			if n := r.reignsAfterTheFirst(home, time.Minute); n > 0 {
+				r.World.Failf("%d reigns have followed the first", n)
 			}
 		})
 	})
-	knownbug.Expect(t, "large_state_repeats_reigns", broken, `\d+ reigns have followed the first`)
+}
+
+// One replica restarts, and another is silent for a moment.
+func TestAGroupWithALargeStateWaitsForAMemberRatherThanBeginAReign(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return apart(seed, func(r *rig, _, home []*sim.Machine) {
+			r.enlargeState(home, 1000)
+			home[0].Process.Pause()
+			putBack(home[1], home[1].Disk)
+			r.Sleep(5 * time.Second)
+			home[0].Process.Resume()
+			if r.Await(returnLimit, r.leaderless); len(r.topology().Reigns) > 0 {
+				r.World.Failf("a reign has begun")
+			}
+		})
+	})
 }
 
 // Another program has filled a disk, but for the little that the log needs.
