@@ -13,3 +13,4 @@ It did so for each series and each such seal, so the cost was the product of the
 **Fix.** A read sorts a device's slices by their seals once, and looks a series up only in those of the seal in question.
 
 **Test.** `TestAReadFromBeforeASealLooksIntoNoSliceOutsideItsRange` shows the needless look-up, and not the stall.
+It once sent its second write with the first one's ID, and would have failed with any fix.

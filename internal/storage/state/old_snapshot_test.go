@@ -1,7 +1,7 @@
 package state
 
 import (
-	"errors"
+	"fmt"
 	"math"
 	"testing"
 
@@ -14,7 +14,7 @@ func TestAReadFromBeforeASealLooksIntoNoSliceOutsideItsRange(t *testing.T) {
 	s := script{New(0)}
 	var snapshot uint64
 	for _, at := range []int64{5, 100} {
-		s.apply(&Write{}, numberAt("a", at))
+		s.apply(&Write{ID: WriteID{Low: uint64(at)}, Checked: s.Applied}, numberAt("a", at))
 		snapshot = s.Applied
 		s.apply(&Begin{Seal: true}, nil)
 		built := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: s.Applied}}, Runs: []manifest.RunInfo{{Count: 1, First: at, Last: at}}}
@@ -23,8 +23,8 @@ func TestAReadFromBeforeASealLooksIntoNoSliceOutsideItsRange(t *testing.T) {
 	s.index.byID(0).device.files[0].runs = nil
 	read := func(index uint64) (looked error) {
 		defer func() {
-			if recover() != nil {
-				looked = errors.New("it has looked into the earlier slice")
+			if bug := recover(); bug != nil {
+				looked = fmt.Errorf("it has looked into the earlier slice: %v", bug)
 			}
 		}()
 		if _, _, err := s.Read(index, &Selection{IDs: []uint32{0}, First: 100, Last: math.MaxInt64}); err != nil {
