@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,8 +48,11 @@ func (n testNet) Call(ctx context.Context, to cluster.NodeID, method string, req
 
 type countedRuntime struct {
 	sched.Runtime
-	all sync.WaitGroup
+	all   sync.WaitGroup
+	start time.Time
 }
+
+func (r *countedRuntime) Now() time.Duration { return time.Since(r.start) + time.Hour }
 
 func (r *countedRuntime) Go(f func()) { r.all.Go(f) }
 
@@ -58,15 +62,17 @@ type testCluster struct {
 	before func(to cluster.NodeID, method string)
 }
 
-func newTestCluster(t *testing.T) *testCluster {
+func newTestCluster(t *testing.T) *testCluster { return newTestClusterOn(t, vfs.Default) }
+
+func newTestClusterOn(t *testing.T, fs vfs.FS) *testCluster {
 	c := &testCluster{stores: map[cluster.NodeID]*Store{}}
 	handlers := map[cluster.NodeID]map[string]rpc.Handler{}
-	running := &countedRuntime{Runtime: sched.Real}
+	running := &countedRuntime{Runtime: sched.Real, start: time.Now()}
 	for node := cluster.NodeID(1); node <= 4; node++ {
 		handlers[node] = map[string]rpc.Handler{}
 		net := testNet{self: node, handlers: handlers, down: &c.down, before: &c.before}
 		store, err := Open(Config{
-			Runtime: running, FS: vfs.Default, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+			Runtime: running, FS: fs, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
 			Net: net, Scatter: scatter.New(running, liveness.New(liveness.Config{Runtime: running, Net: net})),
 		})
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 
 // A merge is a pure function of its inputs, so each holder can make its own copy. The files that count are those which
 // most holders report, and any other holder copies them. One that takes twice as long as the quickest is stopped, and copies too.
+// Holders that are evenly divided decide nothing: one of them may have lost points, so the inputs stay.
 
 const (
 	// leastPatience is how much longer than the quickest a holder may always take.
@@ -32,7 +33,10 @@ const (
 	pulledCopy   = "copied"
 )
 
-var errNoneMerged = errors.New("no holder could merge its own copies")
+var (
+	errNoneMerged = errors.New("no holder could merge its own copies")
+	errDivided    = errors.New("the holders have merged the same slices to different bytes, and no two agree")
+)
 
 // tally is the answers to a merge that several holders do at once.
 type tally struct {
@@ -60,6 +64,9 @@ func (s *Store) mergeOnEach(ctx context.Context, m *manifest.Merge, nodes []clus
 	took := rt.Now() - began
 	deadline := rt.Now() + max(took, leastPatience)
 	t.await(ctx, deadline, m.Copies)
+	if t.isDivided() {
+		t.await(ctx, never, m.Copies)
+	}
 	files, agreeing := t.mostReported()
 	switch {
 	case ctx.Err() != nil:
@@ -68,6 +75,9 @@ func (s *Store) mergeOnEach(ctx context.Context, m *manifest.Merge, nodes []clus
 	case len(agreeing) == 0:
 		t.stop()
 		return nil, errNoneMerged
+	case t.isDivided():
+		t.stop()
+		return nil, errDivided
 	case len(agreeing) < m.Copies:
 		return files, s.copyToRest(ctx, m, t, files)
 	}
@@ -128,6 +138,13 @@ func (t *tally) mostReported() (files []manifest.Built, agreeing []cluster.NodeI
 		}
 	}
 	return files, agreeing
+}
+
+// isDivided reports whether as many holders have reported other files as those that most have.
+func (t *tally) isDivided() bool {
+	files, _ := t.mostReported()
+	same, other := t.compare(files)
+	return len(other) > 0 && len(same) <= len(other)
 }
 
 // compare divides the holders that have reported.

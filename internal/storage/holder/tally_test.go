@@ -2,14 +2,17 @@ package holder
 
 import (
 	"context"
-	"os"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -22,8 +25,13 @@ type ownMerge struct {
 	chunks atomic.Int64 // that nodes have sent since
 }
 
+// withOwnMerge runs a test on a clock that stands still while anything can run. On a real one, a starved holder is a slow holder.
+func withOwnMerge(t *testing.T, test func(*testing.T, *ownMerge)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newOwnMerge(t)) })
+}
+
 func newOwnMerge(t *testing.T) *ownMerge {
-	o := &ownMerge{testCluster: newTestCluster(t), t: t}
+	o := &ownMerge{testCluster: newTestClusterOn(t, vfs.NewMem()), t: t}
 	o.before = func(_ cluster.NodeID, method string) {
 		if method == chunkMethod {
 			o.chunks.Add(1)
@@ -103,96 +111,122 @@ func dropFirstPoint(_ context.Context, m *manifest.Merge) { m.Series[0].KeepFrom
 func hang(ctx context.Context, _ *manifest.Merge) { <-ctx.Done() }
 
 func TestAMergeOnEachHolderSendsNoFile(t *testing.T) {
-	o := newOwnMerge(t)
-	if o.run(3, 0, 0); o.chunks.Load() > 0 {
-		t.Fatalf("%d chunks were sent", o.chunks.Load())
-	}
+	withOwnMerge(t, func(t *testing.T, o *ownMerge) {
+		if o.run(3, 0, 0); o.chunks.Load() > 0 {
+			t.Fatalf("%d chunks were sent", o.chunks.Load())
+		}
+	})
 }
 
 func TestAHolderThatDiffersIsOutvotedThoughItIsFirst(t *testing.T) {
-	o := newOwnMerge(t)
-	o.intercept(1, dropFirstPoint)
-	for _, node := range []cluster.NodeID{2, 3} {
-		o.intercept(node, func(context.Context, *manifest.Merge) {
-			for !o.stores[1].Has(cluster.FileID{Job: 3}) {
-				time.Sleep(time.Millisecond)
-			}
-		})
-	}
-	o.run(2, 1, 0)
+	withOwnMerge(t, func(t *testing.T, o *ownMerge) {
+		o.intercept(1, dropFirstPoint)
+		for _, node := range []cluster.NodeID{2, 3} {
+			o.intercept(node, func(context.Context, *manifest.Merge) {
+				for !o.stores[1].Has(cluster.FileID{Job: 3}) {
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+		o.run(2, 1, 0)
+	})
+}
+
+func TestASlowHolderDecidesBetweenTwoThatDiffer(t *testing.T) {
+	withOwnMerge(t, func(_ *testing.T, o *ownMerge) {
+		o.intercept(1, dropFirstPoint)
+		o.intercept(2, func(context.Context, *manifest.Merge) { time.Sleep(leastPatience / 2) })
+		o.intercept(3, func(context.Context, *manifest.Merge) { time.Sleep(10 * leastPatience) })
+		o.run(2, 1, 0)
+	})
+}
+
+func TestAMergeFailsIfItsHoldersAreEvenlyDivided(t *testing.T) {
+	withOwnMerge(t, func(t *testing.T, o *ownMerge) {
+		o.intercept(1, dropFirstPoint)
+		o.down.Store(cluster.NodeID(3), true)
+		if built, err := o.stores[4].Merge(t.Context(), &o.merge); !errors.Is(err, errDivided) {
+			t.Fatalf("the merge made %d files: %v", len(built), err)
+		}
+	})
 }
 
 func TestSlowHoldersHoldUpNoMerge(t *testing.T) {
 	for slow := 1; slow <= 2; slow++ {
-		o := newOwnMerge(t)
-		for node := range slow {
-			o.intercept(cluster.NodeID(1+node), hang)
-		}
-		o.run(float64(3-slow), 0, float64(slow))
+		withOwnMerge(t, func(_ *testing.T, o *ownMerge) {
+			for node := range slow {
+				o.intercept(cluster.NodeID(1+node), hang)
+			}
+			o.run(float64(3-slow), 0, float64(slow))
+		})
 	}
 }
 
 func TestAHolderThatLacksTheInputsCopiesOnlyTheNewFile(t *testing.T) {
-	o := newOwnMerge(t)
-	for _, input := range o.merge.Inputs {
-		if err := o.stores[3].Delete(t.Context(), input.ID); err != nil {
-			t.Fatal(err)
+	withOwnMerge(t, func(t *testing.T, o *ownMerge) {
+		for _, input := range o.merge.Inputs {
+			if err := o.stores[3].Delete(t.Context(), input.ID); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if o.run(2, 0, 1); o.chunks.Load() != 1 {
-		t.Fatalf("%d chunks were sent", o.chunks.Load())
-	}
+		if o.run(2, 0, 1); o.chunks.Load() != 1 {
+			t.Fatalf("%d chunks were sent", o.chunks.Load())
+		}
+	})
 }
 
 func TestAHolderWithADamagedInputCopiesTheNewFile(t *testing.T) {
-	o := newOwnMerge(t)
-	store := o.stores[2]
-	path := store.path(store.copies[o.merge.Inputs[0].ID])
-	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	data[len(data)/2] ^= 1
-	if err := os.WriteFile(path, data, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	o.run(2, 0, 1)
+	withOwnMerge(t, func(t *testing.T, o *ownMerge) {
+		store := o.stores[2]
+		path := store.path(store.copies[o.merge.Inputs[0].ID])
+		data, err := durable.ReadFile(store.cfg.FS, path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		data[len(data)/2] ^= 1
+		if err := durable.WriteFile(store.cfg.FS, path, data); err != nil {
+			t.Fatal(err)
+		}
+		o.run(2, 0, 1)
+	})
 }
 
 func TestALateMergeReplacesNoCopy(t *testing.T) {
-	o := newOwnMerge(t)
-	ref, late := o.run(3, 0, 0), o.merge
-	late.Series = []manifest.MergeSeries{{Series: 7, KeepFrom: 1, Files: []int{0, 1}}}
-	if _, err := o.stores[1].serveMerge(t.Context(), &late); err == nil || !o.stores[1].holds(&ref) {
-		t.Fatalf("the listed copy has gone, or the merge counts: %v", err)
-	}
+	withOwnMerge(t, func(t *testing.T, o *ownMerge) {
+		ref, late := o.run(3, 0, 0), o.merge
+		late.Series = []manifest.MergeSeries{{Series: 7, KeepFrom: 1, Files: []int{0, 1}}}
+		if _, err := o.stores[1].serveMerge(t.Context(), &late); err == nil || !o.stores[1].holds(&ref) {
+			t.Fatalf("the listed copy has gone, or the merge counts: %v", err)
+		}
+	})
 }
 
 func TestRepairLeavesAFileToTheMergeThatIsMakingIt(t *testing.T) {
-	o := newOwnMerge(t)
-	store := o.stores[3]
-	for range 2 { // its merge must wait
-		if err := store.merging.Acquire(t.Context(), store.cfg.Runtime); err != nil {
+	withOwnMerge(t, func(t *testing.T, o *ownMerge) {
+		store := o.stores[3]
+		for range 2 { // its merge must wait
+			if err := store.merging.Acquire(t.Context(), store.cfg.Runtime); err != nil {
+				t.Fatal(err)
+			}
+		}
+		merged := make(chan error)
+		go func() { _, err := store.serveMerge(context.Background(), &o.merge); merged <- err }()
+		o.await("the merge to begin", func() bool {
+			store.mu.Lock()
+			defer store.mu.Unlock()
+			return len(store.ownMerges) > 0
+		})
+		reply, err := o.stores[1].serveMerge(t.Context(), &o.merge)
+		if err != nil {
 			t.Fatal(err)
 		}
-	}
-	merged := make(chan error)
-	go func() { _, err := store.serveMerge(context.Background(), &o.merge); merged <- err }()
-	o.await("the merge to begin", func() bool {
-		store.mu.Lock()
-		defer store.mu.Unlock()
-		return len(store.ownMerges) > 0
+		patience, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_ = store.RestoreSoon(t.Context(), patience, &reply.Files[0].Ref, 2)
+		store.merging.Release()
+		store.merging.Release()
+		if err := <-merged; err != nil || o.chunks.Load() > 0 {
+			t.Fatalf("%d chunks were sent: %v", o.chunks.Load(), err)
+		}
 	})
-	reply, err := o.stores[1].serveMerge(t.Context(), &o.merge)
-	if err != nil {
-		t.Fatal(err)
-	}
-	patience, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	_ = store.RestoreSoon(t.Context(), patience, &reply.Files[0].Ref, 2)
-	store.merging.Release()
-	store.merging.Release()
-	if err := <-merged; err != nil || o.chunks.Load() > 0 {
-		t.Fatalf("%d chunks were sent: %v", o.chunks.Load(), err)
-	}
 }

@@ -1,6 +1,7 @@
 package paged
 
 import (
+	"fmt"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -49,49 +50,67 @@ func TestThePageCacheIsFilledOnlyByAFullCacheOnAnIdleMachine(t *testing.T) {
 	}
 }
 
+// whileCached checks a file that the page cache has whole. The kernel may evict any page at any time, even with memory to spare,
+// so a failure is tried again on a new file if that has happened.
+func whileCached(t *testing.T, check func(f *File) error) {
+	var err error
+	for range 10 {
+		f := open(t, sched.Real, vfs.Default, filepath.Join(t.TempDir(), "f"))
+		cached := func() (pages int, whole bool) {
+			_ = f.pager.disk.use(handleKey{f, false}, func(file vfs.File) error {
+				pages, whole = cachedPages(file, 0, f.size), inPageCache(file, 0, f.size)
+				return nil
+			})
+			return pages, whole
+		}
+		if pages, _ := cached(); pages == 0 {
+			t.Skip("this system cannot say what it has cached")
+		}
+		err = check(f)
+		_, whole := cached()
+		if f.Release(); err == nil || whole {
+			break
+		}
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestWhatThePageCacheHasIsNotReadFromTheDiskUnlessTheCacheIsBounded(t *testing.T) {
 	for pageCache, consulted := range map[tuning.PageCache]bool{tuning.Consult: true, tuning.Bypass: false} {
-		f, reader := open(t, sched.Real, vfs.Default, filepath.Join(t.TempDir(), "f")), new(task)
-		_ = f.pager.disk.use(handleKey{f, false}, func(file vfs.File) error {
-			if !inPageCache(file, 0, f.size) {
-				t.Skip("this system cannot say what it has cached")
+		whileCached(t, func(f *File) error {
+			f.pager.Fit(smallCache, pageCache)
+			reader := new(task)
+			v := f.viewFor(reader)
+			need(t, v, 0, len(content), 0)
+			v.session.End()
+			if direct := f.pager.disk.handles.Contains(handleKey{f, true}); direct == consulted || consulted && reader.parks > 0 {
+				return fmt.Errorf("mode %d: direct is %v, with %d parks", pageCache, direct, reader.parks)
 			}
 			return nil
 		})
-		f.pager.Fit(smallCache, pageCache)
-		v := f.viewFor(reader)
-		need(t, v, 0, len(content), 0)
-		v.session.End()
-		if direct := f.pager.disk.handles.Contains(handleKey{f, true}); direct == consulted || consulted && reader.parks > 0 {
-			t.Errorf("mode %d: direct is %v, with %d parks", pageCache, direct, reader.parks)
-		}
-		f.Release()
 	}
 }
 
 func TestStrayBytesThatThePageCacheHasDoNotGrowTheCache(t *testing.T) {
 	for pageCache, borrowed := range map[tuning.PageCache]bool{tuning.Consult: true, tuning.Bypass: false} {
-		f := open(t, sched.Real, vfs.Default, filepath.Join(t.TempDir(), "f"))
-		_ = f.pager.disk.use(handleKey{f, false}, func(file vfs.File) error {
-			if !inPageCache(file, 0, f.size) {
-				t.Skip("this system cannot say what it has cached")
+		whileCached(t, func(f *File) (err error) {
+			f.pager.Fit(smallCache, pageCache)
+			v := f.viewFor(new(task))
+			defer v.session.End()
+			for k := 1; k < 3*pinnedExtents; k++ {
+				from := f.size - k*100_003
+				v.Ahead(from, from+k*700, slice.Stray)
+				need(t, v, from, from+k*700, 0)
 			}
-			return nil
+			if kept := f.pager.Size() > 0; kept == borrowed {
+				err = fmt.Errorf("mode %d: the cache has %d bytes", pageCache, f.pager.Size())
+			}
+			v.Ahead(5000, 6000, slice.Stray)
+			need(t, v, 5500, 20_000, 0) // across their end
+			return err
 		})
-		f.pager.Fit(smallCache, pageCache)
-		v := f.viewFor(new(task))
-		for k := 1; k < 3*pinnedExtents; k++ {
-			from := f.size - k*100_003
-			v.Ahead(from, from+k*700, slice.Stray)
-			need(t, v, from, from+k*700, 0)
-		}
-		if kept := f.pager.Size() > 0; kept == borrowed {
-			t.Errorf("mode %d: the cache has %d bytes", pageCache, f.pager.Size())
-		}
-		v.Ahead(5000, 6000, slice.Stray)
-		need(t, v, 5500, 20_000, 0) // across their end
-		v.session.End()
-		f.Release()
 	}
 }
 
