@@ -17,3 +17,7 @@ mutant text-weighs-nothing format/manifest/weight.go 'points + max(0,' 'points +
 mutant text-copied-whole storage/holder/merge.go 'm.Format < slice.Version5 || !run.IsText()' 'true' ./internal/storage/holder -run FilesOfTextToTheirSize
 mutant text-old-format storage/holder/writer.go 'w.job.Format < slice.Version5 || len(d.texts) == 0' 'len(d.texts) == 0' ./internal/storage/holder -run EndWhereTheyDid
 mutant merge-overruns storage/home/merge.go 'r.overruns.add(merge.Into())' '_ = began' ./internal/storage/home -run HoweverSlow
+mutant merge-divided storage/holder/tally.go 'case t.isDivided():' 'case false:' ./internal/storage/holder -run EvenlyDivided
+mutant merge-undecided storage/holder/tally.go 'if t.isDivided() {' 'if false {' ./internal/storage/holder -run DecidesBetween
+mutant dense-unsealed storage/home/seal.go 'r.isDense(stats) && !r.headIsLarge(stats) || ' '' ./internal/storage/home -run BusySeries
+mutant dense-unbounded storage/home/room.go '(!long || !r.isTooLong(stats))' 'true' ./internal/storage/home -run CannotBeSealed

@@ -36,6 +36,9 @@ func (h *Head) lastMark() mark {
 	return mark{}
 }
 
+// MarkedPoints is a quick lower bound on the points that are not in rows. It is zero for a short head.
+func (h *Head) MarkedPoints() int { return h.lastMark().total }
+
 func (h *Head) addMark(m mark) {
 	g := h.guided()
 	if g.marks == nil {

@@ -39,6 +39,7 @@ type rig struct {
 
 	beforeWrite func(ctx context.Context, request []byte) error // if set, it may hold up a part or lose it
 	failCovers  bool
+	failPulls   bool
 	mergeTakes  time.Duration
 }
 
@@ -60,6 +61,9 @@ func (c countingNet) Call(ctx context.Context, to cluster.NodeID, method string,
 		if err := sched.Sleep(ctx, c.rig.process, c.rig.mergeTakes); err != nil {
 			return nil, err
 		}
+	}
+	if c.rig.failPulls && method == "holder.Pull" {
+		return nil, cluster.Errorf(cluster.Unavailable, "the file is lost")
 	}
 	if c.rig.failCovers && method == "control.Propose" && len(request) < 64 { // too short for a topology
 		return nil, cluster.Errorf(cluster.BadRequest, "the cover is lost")

@@ -81,11 +81,11 @@ func (q *roomQueue) waited(lastSeal uint64, now time.Duration) time.Duration {
 	return now - q.since
 }
 
-// waitForRoom returns once the head can take a part.
-func (r *replica) waitForRoom(ctx context.Context, far *spread) error {
+// waitForRoom returns once the head can take a part. One of long columns also waits for the seal of a series that is too long.
+func (r *replica) waitForRoom(ctx context.Context, far *spread, long bool) error {
 	return r.waitFor(ctx, func() error {
 		stats := r.state.Stats()
-		if r.headHasRoom(stats.HeadBytes) {
+		if r.headHasRoom(stats.HeadBytes) && (!long || !r.isTooLong(stats)) {
 			return r.admitFar(far)
 		}
 		if !r.sealer.busy() && !r.floorBehind() {

@@ -26,6 +26,9 @@ const (
 	latePoints     = 96 << 10
 	lateAgedPoints = 4 << 10
 	lateAge        = 5 * time.Second
+	// longestHead is the points of one series from which a part waits for a seal, if its mean column is a longColumn.
+	// A read takes up to 40 bytes for each.
+	longestHead, longColumn = 1 << 20, 8
 	// latestSealPercent is how full a head may get while its seal is put off.
 	latestSealPercent = 85
 )
@@ -38,7 +41,7 @@ type sealer struct {
 	changedAt time.Duration
 	headSince time.Duration
 	lateSince time.Duration         // the same, but any seal begins it anew
-	forLate   bool                  // the seal that is due is so only for late points
+	only      func() []string       // if not nil, the seal that is due need take only those devices
 	dueSince  time.Duration         // of a seal that queries put off, or zero
 	failure   atomic.Pointer[error] // of the last seal
 }
@@ -53,6 +56,16 @@ func (r *replica) headIsLarge(stats state.Counters) bool {
 	wanted := max(r.svc.Tuning.SealPoints, min(runPoints, r.svc.Tuning.SealPoints>>10)*int64(r.state.SeriesCount()))
 	percent, alone := 100*stats.HeadBytes/r.ownHeadLimit(), sooner(usualSealPercent, r.group)
 	return stats.HeadPoints >= sooner(wanted, r.group) || percent >= alone && percent >= sealPercent(alone, r.svc.Host.Loan(r.group))
+}
+
+// isDense reports whether the long heads alone have enough points for a seal, however many other series there are.
+func (r *replica) isDense(stats state.Counters) bool {
+	wanted := sooner(r.svc.Tuning.SealPoints, r.group)
+	return stats.HeadPoints >= wanted && r.state.Density().Points >= wanted
+}
+
+func (r *replica) isTooLong(stats state.Counters) bool {
+	return stats.HeadPoints >= longestHead && r.state.Density().Longest >= longestHead
 }
 
 // burstEnd is the quiet that ends a burst. A stall of a large cluster stops the writes of all its groups, whose seals
@@ -74,13 +87,19 @@ func (r *replica) sealDue() bool {
 	if s.seen.HeadPoints == 0 || stats.LastSeal != s.seen.LastSeal {
 		s.lateSince = now
 	}
-	s.seen, s.forLate = stats, false
+	s.seen, s.only = stats, nil
 	age := now - s.headSince
 	if stats.HeadPoints > 0 && age >= time.Duration(sooner(int64(r.svc.Tuning.SealAge), r.group)) && !r.putOffSeal(stats) {
 		return true
 	}
 	// The log that holds the head can go once it is sealed.
 	if stats.HeadPoints > 0 && age >= burstQuiet && r.checkDisks(space.Full) != nil {
+		return true
+	}
+	if r.isDense(stats) && !r.headIsLarge(stats) || r.isTooLong(stats) { // queries would not gain by a wait
+		if r.svc.Control.Topology().Has(cluster.Version7) {
+			s.only = r.state.DenseDevices
+		}
 		return true
 	}
 	if r.floorBehind() {
@@ -95,7 +114,9 @@ func (r *replica) sealDue() bool {
 	if scattered { // a seal then makes a file in each window, and most queries meet only some of the points
 		late, age = late/scatteredWindows, age/scatteredWindows
 	}
-	s.forLate = !scattered && r.svc.Control.Topology().Has(cluster.Version7)
+	if !scattered && r.svc.Control.Topology().Has(cluster.Version7) {
+		s.only = r.state.LateDevices
+	}
 	return late >= max(latePoints, 8*series) || late >= max(lateAgedPoints, series) && age >= lateAge
 }
 
@@ -110,8 +131,8 @@ func (r *replica) putOffSeal(stats state.Counters) bool {
 // sealAsDue follows sealDue.
 func (r *replica) sealAsDue(ctx context.Context) error {
 	var only []string
-	if r.sealer.forLate {
-		only = r.state.LateDevices()
+	if r.sealer.only != nil {
+		only = r.sealer.only()
 	}
 	if err := r.sealDevices(ctx, r.state.Stats().Applied, only); err != nil {
 		return err

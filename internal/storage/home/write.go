@@ -150,7 +150,7 @@ func (r *replica) write(ctx context.Context, way *passage, part []byte, mayBulk 
 			return r.writeFiles(ctx, way, begin, entry, part)
 		}
 	}
-	if err := r.waitForRoom(ctx, far); err != nil {
+	if err := r.waitForRoom(ctx, far, header.Points >= longColumn*lookups.Columns); err != nil {
 		return nil, err
 	}
 	if entry.Awaited, err = way.reconfirm(ctx); err != nil {
@@ -194,7 +194,10 @@ func (r *replica) gatherTime(header *WriteHeader) time.Duration {
 // noteWrite starts a seal if one is due.
 func (r *replica) noteWrite() {
 	r.writtenAt.Store(int64(r.svc.Runtime.Now()))
-	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
+	if r.sealer.busy() {
+		return
+	}
+	if stats := r.state.Stats(); (r.headIsLarge(stats) || r.isDense(stats)) && !r.floorBehind() {
 		r.svc.wake.Notify()
 	}
 }

@@ -33,6 +33,7 @@ type device struct {
 	roster     *roster                // nil while it has few series
 	files      []*file                // that have any of its series and are not shelved, by their first times
 	sealedLast int64                  // no file has had a later point of it
+	unsealed   int64                  // about how many points its heads have: see denseHeads
 	shelved    span                   // has all its points in shelved files
 	next       atomic.Pointer[device] // the one that followed it in its last write; writers repeat their order of devices
 }

@@ -20,7 +20,7 @@ type Selection struct {
 	IDs         []uint32            // series that an earlier Read returned
 	First, Last int64               // inclusive
 	MaxSeries   int                 // more matches fail with cluster.OverBudget; zero is no limit
-	MaxRuns     int                 // more runs fail with ErrTooManyRuns, before they take much memory; zero is no limit
+	MaxRuns     int                 // more runs, or their memory in unsealed points, fail with ErrTooManyRuns; zero is no limit
 	NamesOnly   bool                // leave Runs, T and V empty
 	Layout      uint64              // from an earlier Read of this index, on any replica, to get the same Runs, T and V
 	Since       uint64              // if not zero, an earlier index, for View.UnchangedBefore
@@ -211,6 +211,9 @@ type reading struct {
 	err   error // why a pause ended the read
 }
 
+// pointsPerRun is how many unsealed points count as one towards Selection.MaxRuns.
+const pointsPerRun = 8
+
 // tooMany reports whether so many runs end the read.
 func (rd *reading) tooMany(runs int) bool {
 	if rd.sel.MaxRuns == 0 || runs <= rd.sel.MaxRuns {
@@ -324,6 +327,7 @@ func (rd *reading) fill(views []View, records []*record) {
 		newest   head.Selection
 		t        []int64 // its times, for good
 		found    int     // runs
+		copied   int     // unsealed points
 	)
 	for i, r := range records {
 		view := &views[i]
@@ -362,6 +366,9 @@ func (rd *reading) fill(views []View, records []*record) {
 		unsealed.Aim(view.First, last, rd.index)
 		if !unsealed.Of(&r.head).SameTimes && !slices.Equal(t, unsealed.T) {
 			t = append(spare(&arena.t, len(unsealed.T)), unsealed.T...)
+		}
+		if copied += len(unsealed.T); rd.tooMany(found + copied/pointsPerRun) {
+			return
 		}
 		if len(unsealed.T) > 0 {
 			view.T, view.V = t, append(spare(&arena.v, len(unsealed.V)), unsealed.V...)

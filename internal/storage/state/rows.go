@@ -58,6 +58,7 @@ func (s *State) isAllNew(st *stretch, d *device) bool {
 // countRow is countInHead for a row. It is late if its middle is for the device's first series.
 func (s *State) countRow(d *device, row *head.Row, points int) {
 	s.HeadPoints += int64(points)
+	s.dense.add(d, points, 0)
 	first, last := row.Span()
 	if first > s.SealedLast || first > d.sealedLast {
 		return

@@ -119,12 +119,16 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 	if s.LastSeal = s.Applied; len(e.Only) == 0 {
 		s.SealedThrough = e.Job
 		s.HeadPoints, s.HeadBytes, s.LatePoints, s.late = 0, s.strings.inHeads.bytes(), 0, nil
+		s.dense = denseHeads{}
 	} else {
 		s.uncount(e.Only)
 	}
-	previous := new(head.Head)
+	previous, last := new(head.Head), (*device)(nil)
 	for r := range s.eachOf(s.index.on(e.Only)) {
 		h := &r.head
+		if r.device != last {
+			last, r.device.unsealed = r.device, 0
+		}
 		if h.LeadsRows() {
 			s.dropRows(r.device, e.Job)
 		}
@@ -153,6 +157,7 @@ func (s *State) uncount(devices []string) {
 		}
 		s.LatePoints = max(0, s.LatePoints-s.late[d])
 		delete(s.late, d)
+		s.dense.forget(d)
 		if d.roster != nil {
 			s.HeadPoints -= int64(d.roster.rows.Points())
 			s.HeadBytes -= int64(d.roster.rows.Bytes())
@@ -174,20 +179,9 @@ func (s *State) noteLate(d *device, points int) {
 	s.LatePoints, s.late[d] = s.LatePoints+int64(points), s.late[d]+int64(points)
 }
 
-// LateDevices returns a Seal.Only for those with late points. It is nil if they have over an eighth of the series, or if
-// this replica does not know where most of those points are.
-func (s *State) LateDevices() (only []string) {
+// LateDevices returns a Seal.Only for those with late points, or nil if all had better be sealed.
+func (s *State) LateDevices() []string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	points, count := int64(0), 0
-	for d, late := range s.late {
-		if s.index.devices[d.key] == d {
-			only, points, count = append(only, d.key), points+late, count+len(d.series)
-		}
-	}
-	if 8*count > len(s.index.series) || 2*points < s.LatePoints {
-		return nil
-	}
-	slices.Sort(only)
-	return only
+	return s.fewDevices(s.late, s.LatePoints)
 }

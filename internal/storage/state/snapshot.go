@@ -128,10 +128,12 @@ func (s *State) decode(data []byte) error {
 		if ro := r.device.roster; err == nil && ro != nil && len(stored.Rows) > 0 {
 			err = ro.rows.Restore(stored.Rows, len(ro.ids))
 			headBytes += ro.rows.Bytes()
+			s.dense.add(r.device, ro.rows.Points(), 0)
 		}
 		if err != nil {
 			return fmt.Errorf("series %d: %w", r.id, err)
 		}
+		s.dense.add(r.device, r.head.MarkedPoints(), r.head.MarkedPoints())
 		r.head.AdoptShape(previous)
 		previous, headBytes = &r.head, headBytes+len(r.head.Own())
 	}

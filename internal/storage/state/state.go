@@ -86,7 +86,8 @@ type State struct {
 	auditing *auditing                // the last audit
 	unhashed atomic.Pointer[auditing] // the same, until its hash is in that record
 
-	late map[*device]int64 // where the LatePoints are; a restored replica knows only the newer ones
+	late  map[*device]int64 // where the LatePoints are; a restored replica knows only the newer ones
+	dense denseHeads
 
 	heads head.Writer
 	scratch
@@ -110,7 +111,7 @@ func (s *State) reset() {
 	s.transfers, s.strings, s.watches = transfers{}, unsealedStrings{}, watches{}
 	s.claims, s.waits, s.tickedAt = map[uint64][]uint32{}, Waits{}, s.now()
 	s.sealPlan.Store(nil)
-	s.late = nil
+	s.late, s.dense = nil, denseHeads{}
 	s.freezer.open, s.auditing = nil, nil // no entry will change the old series
 	s.unhashed.Store(nil)
 	s.audited.Forget()

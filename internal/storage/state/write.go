@@ -259,6 +259,7 @@ func (s *State) noteWritten(r *record, t []int64) {
 // countInHead adds points at ascending times to the head's counters.
 func (s *State) countInHead(r *record, t []int64) {
 	s.HeadPoints += int64(len(t))
+	s.dense.add(r.device, len(t), r.head.MarkedPoints())
 	if t[0] <= s.SealedLast && t[0] <= r.device.sealedLast {
 		s.countLate(r, t)
 	}
