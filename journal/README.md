@@ -211,6 +211,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 |---|---|
 | [final-results](final-results.md) | A result is final by the record of lost spans, and all others follow their points |
 | [sent-results](sent-results.md) | A result that others bring is sent, and no rule erases it until its window has had points |
+| [open-alerts](open-alerts.md) | A lack of evidence closes no alert |
 | [rules](rules.md) | Alerts and statistics follow marks in the log, and a screen spares quiet devices their queries |
 | [failing-by-series](failing-by-series.md) | What a rule fails on stays marked and is named, and nothing else waits for it |
 | [rights-of-rules](rights-of-rules.md) | Rules claim their series, episodes hide behind fields and scopes, and results leave room to senders |

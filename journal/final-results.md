@@ -53,5 +53,4 @@ With a chain and retention, each node asks every group once before an expiry.
 ## Left
 
 - A [late point](bugs/late_point_misses_end_of_chain.md) whose intermediate statistic is older than that series' cut-off does not reach the next rule. Its window there is final.
-- The [episodes of a silence](bugs/restored_silence_outlasts_its_points.md) are not compared when a rule begins, so those of points that were deleted while no rule ran stay.
 - The count of left-out windows begins again when a device moves or the cluster is restored.

@@ -31,6 +31,9 @@ func (r *round) liveAlerts(ctx context.Context) error {
 		was: map[series.Device]rule.Holding{}, recent: make(map[series.Device]int64, len(r.watch.Taken)), older: map[series.Device]bool{},
 	}
 	r.report.LiveFrom = r.liveFrom
+	if err := r.recallAlerts(ctx); err != nil {
+		return err
+	}
 	devices, err := r.group.State.WatchedDevices(r.Name)
 	if r.devices = len(devices); err != nil {
 		return err
@@ -55,6 +58,9 @@ func (r *round) liveAlerts(ctx context.Context) error {
 		if t, isRecent := a.recent[device]; isRecent {
 			from = min(from, t)
 		}
+		if a.screen.devices[device] == nil {
+			from = min(from, a.newestLate(device))
+		}
 		if !a.isQuiet(device, from, a.older[device]) || a.was[device].Device != "" {
 			marks = append(marks, rule.Mark{Device: device, Span: rule.Span{From: from, To: r.horizon}})
 		}
@@ -76,6 +82,8 @@ type finding struct {
 	spans []rule.Span
 	// The first of those may have begun before that. It is then cut short if it is partial, and known if the last round had its start.
 	partial, known bool
+	// What follows for its alert, which has no device if there is none.
+	holding rule.Holding
 }
 
 func (a *alerting) evaluate(ctx context.Context, batch []job) error {
@@ -92,7 +100,7 @@ func (a *alerting) evaluate(ctx context.Context, batch []job) error {
 		case len(f.spans) == 0 || f.spans[0].From >= j.From:
 		case a.Alert.IsSilence() || f.spans[0].From > from:
 			f.known = was.Open && was.Since == f.spans[0].From
-		case was.Device != "" && !was.Stale && was.Since <= from:
+		case was.Device != "" && !was.Stale && was.Since <= from && (was.Until == 0 || was.Until > from):
 			f.spans[0].From, f.partial, f.known = was.Since, was.Partial, was.Open
 		default:
 			f.partial = true
@@ -110,10 +118,27 @@ func (a *alerting) evaluate(ctx context.Context, batch []job) error {
 			results = append(results, res)
 		}
 	}
-	if err := a.record(ctx, results); err != nil {
+	if err := a.awaitLatePoints(ctx, findings); err != nil {
+		return err
+	}
+	err = a.record(ctx, results)
+	for _, f := range findings { // an alert opens in any case, but closes only once its episode has ended
+		if was := a.was[f.device]; err == nil || !was.Open {
+			a.reportHolding(was, f.holding, f.end(a.watch.Due))
+		}
+	}
+	if err != nil {
 		return err
 	}
 	return a.learn(ctx, findings)
+}
+
+// end returns when the condition first ceased to hold. If the finding does not tell, it is some other time.
+func (f *finding) end(otherwise int64) int64 {
+	if len(f.spans) == 0 {
+		return otherwise
+	}
+	return f.spans[0].To
 }
 
 // findStarts looks back, in ever longer steps, for the starts of the spans that are partial. Past the deadline it is content
@@ -179,27 +204,25 @@ func (a *alerting) stepBack(ctx context.Context, batch []*finding, step int64) e
 	return nil
 }
 
-// conclude reports a device's alert, and returns its episodes unless the stored ones are surely right.
+// conclude notes whether the condition holds at the horizon, and returns the episodes unless the stored ones are surely right.
 func (a *alerting) conclude(f *finding) (res result, mayDiffer bool) {
-	was, now := a.was[f.device], rule.Holding{}
+	was := a.was[f.device]
 	if n := len(f.spans) - 1; n >= 0 && f.spans[n].To == a.horizon {
-		now = rule.Holding{Device: f.device, Since: f.spans[n].From, Open: a.isEpisode(f.spans[n]), Partial: n == 0 && f.partial}
-		if a.Alert.IsSilence() && !now.Open { // its points tell when it began
-			now = rule.Holding{}
+		if isOpen := a.isEpisodeOn(f.device, f.spans[n]); isOpen || !a.Alert.IsSilence() { // whose points tell when it began
+			f.holding = rule.Holding{Device: f.device, Since: f.spans[n].From, Open: isOpen, Partial: n == 0 && f.partial}
 		}
 	}
-	a.reportHolding(was, now, f.spans)
 
 	// A span that began earlier may only now have become an episode, or have ceased to be one.
 	res.source = f.job
 	_, isRecent := a.recent[f.device]
 	goesOn := len(f.spans) > 0 && f.spans[0].From < f.From
-	if goesOn && !f.partial && (a.mayBeStored() || a.isEpisode(f.spans[0]) != f.known || isRecent && !f.known) {
+	if goesOn && !f.partial && (a.mayBeStored() || a.isEpisodeOn(f.device, f.spans[0]) != f.known || isRecent && !f.known) {
 		res.source.From = f.spans[0].From
 	}
-	res.points, res.episodes = a.transitions(f.spans, res.source.Span), f.spans
-	isExplained := goesOn && a.isEpisode(f.spans[0]) || a.older[f.device] || len(res.points) > 0 && res.points[0].T == f.From
-	if was.Open && was.Since < res.source.From && !isExplained { // it has ended by no change of points, as when they expire
+	res.points, res.episodes = a.transitions(f.spans, res.source), f.spans
+	isExplained := goesOn && a.isEpisodeOn(f.device, f.spans[0]) || a.older[f.device] || len(res.points) > 0 && res.points[0].T == f.From
+	if was.Open && was.Until == 0 && was.Since < res.source.From && !isExplained { // it has ended by no change of points, as when they expire
 		res.points = slices.Insert(res.points, 0, chart.Point{T: f.From})
 	}
 	if len(res.points) == 0 && !isRecent && !a.mayBeStored() && res.source.From == f.From {
@@ -209,20 +232,16 @@ func (a *alerting) conclude(f *finding) (res result, mayDiffer bool) {
 	return res, true
 }
 
-// reportHolding adds what has changed of a device's alert to the round's report.
-func (r *round) reportHolding(was, now rule.Holding, all []rule.Span) {
+// reportHolding adds what has changed of a device's alert to the round's report. If it has closed, it did so at some time.
+func (r *round) reportHolding(was, now rule.Holding, end int64) {
 	switch {
-	case was == now:
+	case was == now && !r.recalled[was.Device]:
 	case now.Device == "":
 		r.report.Released = append(r.report.Released, was.Device)
 	default:
 		r.report.Holdings = append(r.report.Holdings, now)
 	}
 	if was.Open && !now.Open && r.Notify != "" {
-		end := r.watch.Due
-		if len(all) > 0 {
-			end = all[0].To
-		}
 		r.report.Ended = append(r.report.Ended, rule.Ended{Device: was.Device, Span: rule.Span{From: was.Since, To: end}})
 	}
 }
@@ -277,7 +296,7 @@ func (r *round) olderAlerts(ctx context.Context, batch []job) error {
 				j.Span = j.Hull(widen(s, 0))
 			}
 		}
-		points := r.transitions(found[j.device], j.Span)
+		points := r.transitions(found[j.device], j)
 		results = append(results, result{series: episodesOf(r.Name, j.device), source: j, points: points, episodes: found[j.device]})
 		if len(points) > 0 && points[len(points)-1].T >= r.liveFrom {
 			delete(r.task.screen.devices, j.device)
@@ -286,25 +305,33 @@ func (r *round) olderAlerts(ctx context.Context, batch []job) error {
 	return r.record(ctx, results)
 }
 
-// closeAlerts ends those of a rule that has been deleted.
+// closeAlerts ends those of a rule that has been deleted, or replaced by statistics.
 func (r *round) closeAlerts(ctx context.Context) error {
-	for _, g := range r.watch.Given {
-		if g.Holding.Open {
-			r.watch.Holdings = append(r.watch.Holdings, g.Holding)
-		}
-	}
 	var results []result
 	for _, h := range r.watch.Holdings {
-		if h.Open {
-			results = append(results, result{series: episodesOf(r.Name, h.Device), source: job{device: h.Device}, points: []chart.Point{{T: r.horizon}}})
+		if h.Open && h.Until == 0 {
+			results = append(results, result{series: episodesOf(r.Name, h.Device), source: job{device: h.Device}, points: []chart.Point{{T: r.now}}})
 		}
 	}
 	if _, err := r.insert(ctx, r.own(results)); err != nil {
 		return err
 	}
 	for _, h := range r.watch.Holdings {
-		r.reportHolding(h, rule.Holding{}, nil)
+		r.reportHolding(h, rule.Holding{}, r.now)
 	}
-	r.report.HandedOver = len(r.watch.Given)
 	return nil
+}
+
+// retire is the round of a rule that has been deleted. It hands nothing over.
+func (r *round) retire(ctx context.Context) error {
+	for _, g := range r.watch.Given {
+		if g.Holding.Open {
+			r.watch.Holdings = append(r.watch.Holdings, g.Holding)
+		}
+	}
+	err := r.closeAlerts(ctx)
+	if err == nil {
+		r.report.HandedOver = len(r.watch.Given)
+	}
+	return err
 }

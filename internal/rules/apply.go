@@ -45,7 +45,7 @@ func (s *Service) Apply(ctx context.Context, req *rule.Application) ([]rule.Appl
 			return nil, err
 		}
 		if req.DryRun {
-			return results, s.try(ctx, programs, results)
+			return results, s.try(ctx, c, programs, results)
 		}
 		if more := unannounced(programs, results, announced); len(more) > 0 {
 			if err := s.announce(ctx, more); err != nil {
@@ -172,6 +172,10 @@ func (s *Service) succeed(old *program, r rule.Rule, caller *access.Caller) (_ r
 	r.Owner, r.Revocation, r.Changed = grantOf(caller), caller.Revocation, s.Runtime.Wall().UnixNano()
 	r.Wrote, r.Episodes = claims(old), episodeClaim(old)
 	r.Adopted = old == nil && s.Control.Topology().Has(cluster.Version8) || old != nil && old.Adopted
+	r.Defined = definedSince(old, &r, s.Control.Topology())
+	if old != nil && r.Store != nil {
+		r.Notify = old.Notify
+	}
 	if old == nil || old.Deleted {
 		return r, "created"
 	}

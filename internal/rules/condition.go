@@ -30,24 +30,32 @@ func (e *evaluator) holds(ctx context.Context, batch []job, within rule.Span) (s
 	if e.Alert.IsSilence() {
 		return e.silences(ctx, batch, within)
 	}
-	devices, found := make([]series.Device, len(batch)), spans{}
+	found, err := e.states(ctx, e.derived, batch, within)
+	return found.holding, err
+}
+
+// truth has the spans in which a condition holds, and those in which it is false. At other times it is unknown.
+type truth struct{ holding, failing spans }
+
+// states cuts them to the span that is asked about.
+func (e *evaluator) states(ctx context.Context, condition *chart.Derived, batch []job, within rule.Span) (truth, error) {
+	devices, found := make([]series.Device, len(batch)), truth{spans{}, spans{}}
 	for i, j := range batch {
 		devices[i] = j.device
 	}
-	return found, halving(devices, func(some []series.Device) error { return e.addStates(ctx, found, some, within) })
+	return found, halving(devices, func(some []series.Device) error { return e.addStates(ctx, found, condition, some, within) })
 }
 
-// addStates adds the spans in which the formula has a value other than zero. They are cut to the one that is asked about.
-func (e *evaluator) addStates(ctx context.Context, found spans, devices []series.Device, within rule.Span) error {
+func (e *evaluator) addStates(ctx context.Context, found truth, condition *chart.Derived, devices []series.Device, within rule.Span) error {
 	req := &chart.StatesRequest{Scope: e.scope(within)}
-	req.Derived = []chart.Derived{*e.derived}
+	req.Derived = []chart.Derived{*condition}
 	req.Derived[0].Among = devices
 	answer, err := e.Query.States(access.With(ctx, e.caller), req)
 	if middle := within.From + int64(within.Length()/2); cluster.Is(err, cluster.OverBudget) && len(devices) == 1 && middle > within.From {
-		if err := e.addStates(ctx, found, devices, rule.Span{From: within.From, To: middle}); err != nil {
+		if err := e.addStates(ctx, found, condition, devices, rule.Span{From: within.From, To: middle}); err != nil {
 			return err
 		}
-		return e.addStates(ctx, found, devices, rule.Span{From: middle, To: within.To})
+		return e.addStates(ctx, found, condition, devices, rule.Span{From: middle, To: within.To})
 	}
 	if err != nil {
 		return err
@@ -55,9 +63,11 @@ func (e *evaluator) addStates(ctx context.Context, found spans, devices []series
 	defer answer.Release()
 	for _, row := range answer.Rows {
 		for i := row.From; i < row.To; i++ {
-			if answer.V[i] != 0 {
-				found.add(row.Series.Device, rule.Span{From: answer.From[i], To: answer.To[i]})
+			into := found.holding
+			if answer.V[i] == 0 {
+				into = found.failing
 			}
+			into.add(row.Series.Device, rule.Span{From: answer.From[i], To: answer.To[i]})
 		}
 	}
 	return nil
@@ -95,6 +105,13 @@ func (e *evaluator) silences(ctx context.Context, batch []job, within rule.Span)
 				to = min(to, t)
 			}
 		}
+		switch d := e.silent[j.device]; {
+		case !d.lostItsPoint:
+		case d.since <= within.From:
+			from = max(from, d.since)
+		case d.since <= within.To:
+			own = append(own, rule.Span{From: d.since - 1, To: d.since})
+		}
 		slices.SortFunc(own, func(a, b rule.Span) int { return cmp.Compare(a.From, b.From) })
 		for _, points := range append(own, rule.Span{From: to, To: to}) {
 			if from > math.MinInt64 && from < points.From {
@@ -119,9 +136,9 @@ func (e *evaluator) lasts(s rule.Span, outages []rule.Span) bool {
 	return length >= uint64(e.Alert.For)
 }
 
-// transitions returns the stored form of the episodes among some spans, within another: a 1 at each start, and a 0 at each end.
-func (e *evaluator) transitions(all []rule.Span, within rule.Span) []chart.Point {
-	return e.boundsOf(slices.DeleteFunc(slices.Clone(all), func(s rule.Span) bool { return !e.isEpisode(s) }), within)
+// transitions returns the stored form of the episodes among some spans of a device, within its job's: a 1 at each start, and a 0 at each end.
+func (e *evaluator) transitions(all []rule.Span, j job) []chart.Point {
+	return e.boundsOf(slices.DeleteFunc(slices.Clone(all), func(s rule.Span) bool { return !e.isEpisodeOn(j.device, s) }), j.Span)
 }
 
 func (e *evaluator) boundsOf(episodes []rule.Span, within rule.Span) (points []chart.Point) {

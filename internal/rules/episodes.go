@@ -134,11 +134,11 @@ func withFalseSilences(final times, points []chart.Point) times {
 	return timesOf(all)
 }
 
-// episodesBefore returns the last stored point before some time, for the results that would add one in doubt, a closing or an unwatched silence.
+// episodesBefore returns the last stored point before some time, for the results that would add one in doubt, a closing or a doubtful silence.
 func (r *round) episodesBefore(ctx context.Context, results []result, t int64) (map[series.Series]*chart.Point, error) {
 	var probes []probe
 	for _, res := range results {
-		if len(res.closings)+len(res.afterAll)+len(r.unwatchedSilences(&res)) > 0 ||
+		if len(res.closings)+len(res.afterAll)+len(r.doubtfulSilences(&res)) > 0 ||
 			len(res.doubt) > 0 && slices.ContainsFunc(res.points, func(p chart.Point) bool { return res.doubt.has(p.T) }) {
 			probes = append(probes, probe{res.series, t})
 		}
@@ -206,7 +206,7 @@ func (a *alerting) recallOpenings(ctx context.Context, findings []finding) error
 	recalled, err := a.recallStarts(ctx, batch, found)
 	for i := range findings {
 		if f := &findings[i]; recalled[f.device] {
-			if was := a.was[f.device]; was.Device != "" {
+			if was := a.was[f.device]; was.Device != "" && was.Until == 0 {
 				f.spans[0].From = min(f.spans[0].From, was.Since)
 			}
 			f.partial = false

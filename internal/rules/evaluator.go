@@ -16,6 +16,7 @@ type evaluator struct {
 	*program
 	horizon int64 // later points do not count
 	outages []rule.Span
+	silent  map[series.Device]silentDevice
 }
 
 // scope names one client for each kind of rule, so that many rules take no larger share of the cores.

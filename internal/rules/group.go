@@ -41,7 +41,6 @@ type group struct {
 	*Service
 	home.Watcher
 	term      uint64
-	tookOver  atomic.Int64 // the Runtime.Now at which it began to lead, or was last handed devices
 	wakeGroup sched.Signal
 	confirmed atomic.Int64 // the Runtime.Now at which its last good entry began
 
@@ -70,7 +69,7 @@ type task struct {
 	// Only its rounds use these.
 	screen                 *screen
 	live, changes, history lane
-	failed                 lane
+	failed, silences       lane
 	handed                 handed
 	readers                readers
 	storedInDoubt          rule.Span // the due time that was last evaluated, which stays due while the group is in doubt
@@ -80,7 +79,6 @@ type task struct {
 func newGroup(s *Service, w home.Watcher, term uint64) *group {
 	g := &group{Service: s, Watcher: w, term: term, wakeGroup: sched.NewSignal(), tasks: map[string]*task{}, lastTick: -tick}
 	now := s.Runtime.Now()
-	g.tookOver.Store(int64(now))
 	g.confirmed.Store(int64(now - writeLease))
 	for _, sum := range w.State.Watches() {
 		if t := g.task(&sum); sum.Due < sum.Horizon || sum.Taken+sum.Backlog+sum.Given > 0 {
@@ -104,7 +102,7 @@ func (g *group) task(sum *state.WatchSummary) *task {
 	}
 	if t.id != sum.Spec.ID && !t.running {
 		t.id, t.report, t.err, t.nextRound = sum.Spec.ID, nil, nil, 0
-		t.live, t.changes, t.history, t.failed, t.storedInDoubt = lane{}, lane{}, lane{}, lane{}, rule.Span{}
+		t.live, t.changes, t.history, t.failed, t.silences, t.storedInDoubt = lane{}, lane{}, lane{}, lane{}, lane{}, rule.Span{}
 	}
 	return t
 }
@@ -145,7 +143,7 @@ func (g *group) step(ctx context.Context) (begun []*round, err error) {
 		return nil, nil
 	}
 	entry := new(state.Evaluate)
-	if entry.Now, err = g.Now(ctx); err == nil {
+	if entry.Now, err = g.NowNear(ctx, g.reached(watches)); err == nil {
 		g.lastTick, begun = began, g.plan(entry, c, watches, isTick)
 		entry.Outage = g.outageBefore(entry.Now, began, c)
 		err = g.Commit(ctx, entry)
@@ -158,6 +156,23 @@ func (g *group) step(ctx context.Context) (begun []*round, err error) {
 	return begun, nil
 }
 
+// reached returns a time that has passed, whatever the clocks say now.
+func (g *group) reached(watches []state.WatchSummary) int64 {
+	if g.lastGood != 0 {
+		return g.lastGood + int64(g.Runtime.Now()) - g.confirmed.Load()
+	}
+	latest := int64(math.MinInt64)
+	for _, sum := range watches {
+		latest = max(latest, sum.Horizon)
+	}
+	return latest
+}
+
+// wall returns this node's time, or the group's if that is later.
+func (g *group) wall(watches []state.WatchSummary) int64 {
+	return max(g.Runtime.Wall().UnixNano(), g.reached(watches))
+}
+
 // hasWork spares a group with only statistics its entries, while no window ends and no old point changes.
 func (g *group) hasWork(c *catalog, watches []state.WatchSummary, isTick bool) bool {
 	g.lock.Lock()
@@ -165,7 +180,7 @@ func (g *group) hasWork(c *catalog, watches []state.WatchSummary, isTick bool) b
 	maps.DeleteFunc(g.tasks, func(name string, t *task) bool {
 		return !t.running && !t.sending && !slices.ContainsFunc(watches, func(sum state.WatchSummary) bool { return sum.Spec.Name == name })
 	})
-	now := g.Runtime.Wall().UnixNano()
+	now := g.wall(watches)
 	return slices.ContainsFunc(watches, func(sum state.WatchSummary) bool {
 		t := g.task(&sum)
 		return t.report != nil || len(t.sent) > 0 || isTick && (t.running || sum.Spec.Every == 0) || g.isDue(c, t, &sum, now, isTick)
@@ -185,12 +200,15 @@ func (g *group) isDue(c *catalog, t *task, sum *state.WatchSummary, now int64, i
 		}
 		return isTick && (!t.isDear || now-sum.Horizon > int64(3*tick/2) || now < sum.Horizon) || rested && behind
 	}
-	return rested && (behind || sum.Fresh+sum.Given > 0 || sum.Due < sum.Horizon) || isTick && advanceOf(&sum.Spec, now).Horizon != sum.Horizon
+	return rested && (behind || sum.Fresh+sum.Given+sum.Open > 0 || sum.Due < sum.Horizon) || isTick && p.advance(now).Horizon != sum.Horizon
 }
 
-// advanceOf returns the beginning of a round at some time.
-func advanceOf(spec *rule.Spec, now int64) *rule.Advance {
-	if spec.Every == 0 {
+// advance returns the beginning of a round at some time.
+func (p *program) advance(now int64) *rule.Advance {
+	spec := &p.spec
+	if p.longestHold() > 0 {
+		return &rule.Advance{LiveFrom: now - int64(mostLate), Horizon: now}
+	} else if spec.Every == 0 {
 		return &rule.Advance{LiveFrom: now - int64(liveSpan), Horizon: now}
 	}
 	windows := chart.Windows{Every: spec.Every}
@@ -208,7 +226,7 @@ func (g *group) plan(entry *state.Evaluate, c *catalog, watches []state.WatchSum
 		t := g.task(&sum)
 		step := rule.Step{Name: sum.Spec.Name, ID: t.id, Sent: t.sent, Report: t.report}
 		if (t.report == nil || isTick) && g.isDue(c, t, &sum, entry.Now, isTick) {
-			step.Advance = advanceOf(&sum.Spec, entry.Now)
+			step.Advance = c.named(sum.Spec.Name).advance(entry.Now)
 			r := &round{group: g, task: t, now: entry.Now, liveFrom: step.Advance.LiveFrom, inDoubt: g.Runtime.Now() < t.doubtUntil}
 			r.evaluator = evaluator{Service: g.Service, program: c.named(sum.Spec.Name), horizon: step.Advance.Horizon}
 			begun = append(begun, r)
@@ -229,7 +247,7 @@ func (g *group) outageBefore(now int64, began time.Duration, c *catalog) rule.Sp
 	case beat == 0: // as after a restore, the cluster may not have been there since the rules were made
 		from = math.MaxInt64
 		for _, p := range c.programs {
-			if p.Alert.IsSilence() && !p.Deleted {
+			if p.Alert != nil && !p.Deleted {
 				from = min(from, p.Changed)
 			}
 		}
@@ -273,7 +291,7 @@ func (g *group) finish(r *round, err error) {
 	}
 	if r.inDoubt || r.unsure { // what is done waits in the backlog to be checked, so that the next leader goes on with the rest
 		r.report.Added = append(r.report.Added, r.report.Done...)
-		r.report.Live, r.report.Cleared, r.report.Mended = false, nil, nil
+		r.report.Live, r.report.Cleared, r.report.Mended, r.report.Compared = false, nil, nil, nil
 	}
 	t.running, t.report, t.err, t.nextRound = false, &r.report, err, now+marksEvery
 	t.isDear, t.isBehind = r.devices > manyDevices, r.unfinished

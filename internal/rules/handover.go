@@ -30,7 +30,7 @@ func (r *round) handOver(ctx context.Context) {
 		if sent.id != r.spec.ID || sent.homes != homes || len(sent.given) == 0 || !reflect.DeepEqual(sent.given, given[:min(len(given), len(sent.given))]) {
 			*sent = handed{r.spec.ID, homes, given, map[cluster.GroupID]bool{}}
 		}
-		if r.sendGiven(ctx, homes, sent.given, sent.takers) {
+		if r.sendGiven(ctx, r.program, homes, sent.given, sent.takers) {
 			r.report.HandedOver, *sent = len(sent.given), handed{}
 			return
 		}
@@ -41,7 +41,7 @@ func (r *round) handOver(ctx context.Context) {
 			alerts = append(alerts, rule.Given{Device: g.Device, Names: g.Names, Holding: g.Holding})
 		}
 	}
-	if r.sendGiven(ctx, homes, alerts, map[cluster.GroupID]bool{}) {
+	if r.sendGiven(ctx, r.program, homes, alerts, map[cluster.GroupID]bool{}) {
 		for _, g := range alerts {
 			r.report.Released = append(r.report.Released, g.Device)
 		}
@@ -57,7 +57,7 @@ type handed struct {
 }
 
 // sendGiven adds to the takers that have logged theirs, and reports whether that is all. If not, a later round tries again.
-func (r *round) sendGiven(ctx context.Context, homes cluster.Homes, given []rule.Given, takers map[cluster.GroupID]bool) bool {
+func (s *Service) sendGiven(ctx context.Context, p *program, homes cluster.Homes, given []rule.Given, takers map[cluster.GroupID]bool) bool {
 	byGroup := map[cluster.GroupID][]rule.Given{}
 	for _, g := range given {
 		if to := homes.Of(g.Device); !takers[to] {
@@ -67,15 +67,15 @@ func (r *round) sendGiven(ctx context.Context, homes cluster.Homes, given []rule
 	if len(byGroup) == 0 {
 		return true
 	}
-	ctx, cancel := r.Runtime.WithTimeout(ctx, tick)
+	ctx, cancel := s.Runtime.WithTimeout(ctx, tick)
 	defer cancel()
 	groups, isLogged := slices.Sorted(maps.Keys(byGroup)), make([]bool, len(byGroup))
-	_ = sched.Each(r.Runtime, len(groups), surveyWidth, func(i int) error {
-		req := &handOverRequest{Group: groups[i], Rule: r.Name, Devices: byGroup[groups[i]]}
+	_ = sched.Each(s.Runtime, len(groups), surveyWidth, func(i int) error {
+		req := &handOverRequest{Group: groups[i], Rule: p.Name, Devices: byGroup[groups[i]]}
 		if slices.ContainsFunc(req.Devices, func(g rule.Given) bool { return g.Stored }) { // a rule that begins anew would drop them
-			req.ID, req.Adopt = r.spec.ID, !r.Adopted && r.Alert != nil
+			req.ID, req.Adopt = p.spec.ID, !p.Adopted && p.Alert != nil
 		}
-		_, err := route.Call(ctx, r.Control.Router(), req.Group, handOverMethod, req)
+		_, err := route.Call(ctx, s.Control.Router(), req.Group, handOverMethod, req)
 		isLogged[i] = err == nil
 		return nil
 	})
@@ -102,9 +102,6 @@ func (s *Service) serveHandOver(ctx context.Context, req *handOverRequest) (*rpc
 		if err := s.adoptEpisodes(ctx, w, req); err != nil {
 			return nil, err
 		}
-	}
-	if g := s.group(req.Group); g != nil && slices.ContainsFunc(req.Devices, func(g rule.Given) bool { return !g.Stored }) {
-		g.tookOver.Store(int64(s.Runtime.Now()))
 	}
 	return new(rpc.Empty), w.Commit(ctx, entry)
 }

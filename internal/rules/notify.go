@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -19,17 +20,24 @@ import (
 const (
 	alertsPath = "/api/v2/alerts"
 	// Alertmanager forgets its alerts when it restarts, so all are sent again this often, and a little less often if they are many.
-	resendEvery   = 10 * time.Second
-	resendEach    = time.Millisecond
-	alertsPerPost = 1000
+	resendEvery = 10 * time.Second
+	resendEach  = time.Millisecond
+	// Each wait is up to so much shorter. Posts that kept step would always reach the same replica behind a balancer.
+	resendJitter = 3 * time.Second
+	// resendClosedFor is how long Alertmanager's documentation asks a client to repeat a close.
+	resendClosedFor = 5 * time.Minute
+	alertsPerPost   = 1000
 	// alertLife is how long Alertmanager keeps an alert open with no word from the cluster.
 	alertLife = 24 * time.Hour
+	// deviceLabel has a device's labels as they are, if Alertmanager gets any under another name.
+	deviceLabel = "_device"
 )
 
 // notified is what an Alertmanager has been told of a rule in one group.
 type notified struct {
 	url      string
-	open     map[series.Device]int64 // since when
+	open     map[series.Device]int64      // since when
+	closed   map[rule.Ended]time.Duration // when it first took each
 	resendAt time.Duration
 }
 
@@ -40,6 +48,7 @@ func (g *group) notify(ctx context.Context) {
 		return
 	}
 	c, watches := g.catalog.Load(), g.State.Watches()
+	now := time.Unix(0, g.wall(watches))
 	g.lock.Lock()
 	defer g.lock.Unlock()
 	for _, sum := range watches {
@@ -51,7 +60,7 @@ func (g *group) notify(ctx context.Context) {
 		default:
 			t.sending = true
 			g.Runtime.Go(func() {
-				sent, err := g.send(ctx, p, &t.notified)
+				sent, err := g.send(ctx, p, &t.notified, now)
 				g.lock.Lock()
 				defer g.lock.Unlock()
 				if err != nil && t.notifyErr == nil {
@@ -64,26 +73,67 @@ func (g *group) notify(ctx context.Context) {
 }
 
 // send returns the ended alerts that need not be sent again.
-func (g *group) send(ctx context.Context, p *program, told *notified) ([]rule.Ended, error) {
+func (g *group) send(ctx context.Context, p *program, told *notified, now time.Time) (done []rule.Ended, _ error) {
 	open, _, ended := g.State.Alerts(p.Name) // those that it has given away may have closed by now
-	now, started := g.Runtime.Wall(), g.Runtime.Now()
 	if p.Notify == "" || p.Deleted && now.UnixNano()-p.Changed > int64(alertLife) {
 		return ended, nil
 	}
-	next := notified{p.Notify, make(map[series.Device]int64, len(open)), told.resendAt}
-	if told.url != p.Notify || g.Runtime.Now() >= told.resendAt {
-		told.open, next.resendAt = nil, g.Runtime.Now()+resendEvery+time.Duration(len(open))*resendEach
+	if told.url != p.Notify {
+		*told = notified{url: p.Notify}
 	}
-	var alerts []postedAlert
+	began, homes := g.Runtime.Now(), g.Control.Topology().Homes()
+	next, sendsAll := notified{p.Notify, make(map[series.Device]int64, len(open)), map[rule.Ended]time.Duration{}, told.resendAt}, began >= told.resendAt
+	if sendsAll {
+		next.resendAt = began + resendEvery - time.Duration(g.Runtime.Rand()%uint64(resendJitter)) + time.Duration(len(open)+len(ended))*resendEach
+	}
+	var (
+		alerts []postedAlert
+		moved  []rule.Ended // whose new group may open another alert, which this close would end
+	)
 	for _, e := range ended {
-		alerts = append(alerts, posted(p, e.Device, e.Span.From, time.Unix(0, min(e.Span.To, now.UnixNano()))))
+		first, isTold := told.closed[e]
+		if !isTold {
+			first = began
+		}
+		hasMoved := p.Alert != nil && !p.Deleted && homes.Of(e.Device) != g.Group
+		if next.closed[e] = first; !isTold || sendsAll && !hasMoved {
+			alerts = append(alerts, posted(p, e.Device, e.Span.From, time.Unix(0, min(e.Span.To, now.UnixNano()))))
+		}
+		if sendsAll && began >= first+resendClosedFor {
+			done = append(done, e)
+		} else if hasMoved {
+			moved = append(moved, e)
+		}
 	}
 	for _, h := range open {
-		if since, has := told.open[h.Device]; !has || since != h.Since {
+		if since, has := told.open[h.Device]; sendsAll || !has || since != h.Since {
 			alerts = append(alerts, posted(p, h.Device, h.Since, now.Add(alertLife)))
 		}
 		next.open[h.Device] = h.Since
 	}
+	if err := g.post(ctx, p, alerts); err != nil {
+		told.resendAt = 0 // it may have restarted
+		return nil, err
+	}
+	*told = next
+	return append(done, g.handOverEnded(ctx, p, homes, moved)...), nil
+}
+
+// handOverEnded has the groups of some devices go on repeating their closes. It returns those that are no longer this one's task.
+func (g *group) handOverEnded(ctx context.Context, p *program, homes cluster.Homes, moved []rule.Ended) []rule.Ended {
+	if !p.spec.IsCurrent() {
+		return moved
+	}
+	moved = moved[:min(len(moved), handedAtOnce)]
+	given, takers := make([]rule.Given, len(moved)), map[cluster.GroupID]bool{}
+	for i, e := range moved {
+		given[i] = rule.Given{Device: e.Device, Ended: e.Span}
+	}
+	g.sendGiven(ctx, p, homes, given, takers)
+	return slices.DeleteFunc(moved, func(e rule.Ended) bool { return !takers[homes.Of(e.Device)] })
+}
+
+func (g *group) post(ctx context.Context, p *program, alerts []postedAlert) error {
 	address := strings.TrimSuffix(strings.TrimSuffix(p.Notify, "/"), alertsPath) + alertsPath
 	for some := range slices.Chunk(alerts, alertsPerPost) {
 		body, _ := json.Marshal(some)
@@ -94,14 +144,10 @@ func (g *group) send(ctx context.Context, p *program, told *notified) ([]rule.En
 		}
 		cancel()
 		if err != nil {
-			told.open = nil // it may have restarted
-			return nil, err
+			return err
 		}
 	}
-	if *told = next; started < time.Duration(g.tookOver.Load())+doubtTime { // their former leader may yet say that they are open
-		return nil, nil
-	}
-	return ended, nil
+	return nil
 }
 
 type postedAlert struct {
@@ -115,12 +161,17 @@ var notInLabelNames = regexp.MustCompile(`^[0-9]|[^a-zA-Z0-9_]`)
 // posted spells the names of labels as every release of Alertmanager takes them.
 func posted(p *program, device series.Device, since int64, end time.Time) postedAlert {
 	a := postedAlert{map[string]string{"alertname": p.Name}, time.Unix(0, shownSince(&p.spec, since)).UTC(), end.UTC()}
-	for name, value := range series.Labels(device) {
-		name = notInLabelNames.ReplaceAllString(name, "_")
-		for a.Labels[name] != "" {
+	isRespelled, isCurrent := false, p.spec.IsCurrent() // an older leader would post the same alert without the deviceLabel
+	for own, value := range series.Labels(device) {
+		name := notInLabelNames.ReplaceAllString(own, "_")
+		for a.Labels[name] != "" || name == deviceLabel && isCurrent {
 			name = "exported_" + name
 		}
-		a.Labels[name] = value
+		a.Labels[name], isRespelled = value, isRespelled || name != own
+	}
+	if isRespelled && isCurrent {
+		exact, _ := json.Marshal(labelsOf(device))
+		a.Labels[deviceLabel] = string(exact)
 	}
 	if a.EndsAt.Before(a.StartsAt) {
 		a.StartsAt = a.EndsAt
@@ -145,6 +196,7 @@ func postByHTTP(ctx context.Context, url string, body []byte) error {
 		return err
 	}
 	req.Header.Set("Content-Type", "application/json")
+	req.Close = true // a balancer of connections would send all posts to one replica
 	resp, err := alertClient.Do(req)
 	if err != nil {
 		return err

@@ -26,7 +26,9 @@ type program struct {
 	reads   []string       // selectors, within the owner's scope
 	derived *chart.Derived // of an alert's condition
 	fields  []string       // which that names
-	err     error          // why it cannot run
+	// patient is the condition with the limit of each input's hold spelled out. It is nil below cluster.Version8.
+	patient *chart.Derived
+	err     error // why it cannot run
 }
 
 func derivedOf(a *rule.Alert) (*chart.Derived, error) {
@@ -66,6 +68,7 @@ func compile(r *rule.Rule, t *cluster.Topology) *program {
 		if s := r.Store; s != nil {
 			p.spec.Writes = &rule.Output{Measurement: s.Measurement, Into: s.Into, Functions: s.Functions}
 		}
+		p.spec.SkipsResults, p.patient = skipsResults(r.Alert), withHolds(p.derived, t.Metadata)
 	}
 	p.spec.ID = xxhash.Sum64(meaning)
 	return p

@@ -23,6 +23,7 @@ type result struct {
 	points   []chart.Point
 	episodes []rule.Span // in which an alert's condition holds, even if too briefly
 	adopts   bool        // see adopt.go
+	compares bool        // it adds no silence that is not stored
 	finality
 }
 

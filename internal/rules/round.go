@@ -44,6 +44,7 @@ type round struct {
 	unfinished bool
 	unsure     bool // a write has failed
 
+	recalled map[series.Device]bool      // see recallAlerts
 	rejected map[series.Device]rejection // in the step at hand
 }
 
@@ -58,8 +59,13 @@ func (r *round) run(ctx context.Context) (err error) {
 	}
 	r.outages, _ = r.group.State.Outages()
 	if r.Deleted {
-		return r.closeAlerts(ctx)
+		return r.retire(ctx)
 	}
+	var unclosed error
+	if r.Store != nil {
+		unclosed = r.closeAlerts(ctx)
+	}
+	r.noteSilent(r.watch.Holdings)
 	r.handOver(ctx)
 	live, older, history := r.liveStatistics, r.olderStatistics, r.historyStatistics
 	if r.Alert != nil {
@@ -73,15 +79,18 @@ func (r *round) run(ctx context.Context) (err error) {
 	}
 	deadline := r.Runtime.Now() + roundTime
 	r.sweep(ctx, r.storing, &t.changes, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
-	if !r.unfinished && !r.inDoubt {
+	if !r.unfinished && !r.inDoubt && (r.report.Live || !r.mustRecall()) {
 		r.sweep(ctx, r.recalling, &t.history, r.watch.Backlog, r.historyEnd(), deadline, history, &r.report.Cleared)
+	}
+	if !r.unfinished && !r.inDoubt && r.report.Live {
+		r.sweep(ctx, r.recalling, &t.silences, r.watch.Silences, r.horizon, deadline, r.compareSilences, &r.report.Compared)
 	}
 	if !r.unfinished && !r.inDoubt {
 		r.retryFailed(ctx, deadline)
 	}
-	err = cmp.Or(t.failed.failure(), t.changes.failure(), t.history.failure(), err)
+	err = cmp.Or(t.failed.failure(), t.changes.failure(), t.history.failure(), t.silences.failure(), err, unclosed)
 	isLeft := r.unfinished || len(r.report.Added) > 0 || r.report.HandedOver == handedAtOnce
-	r.unfinished = isLeft && (err == nil || len(r.report.Done)+len(r.report.Cleared)+len(r.report.Mended) > 0)
+	r.unfinished = isLeft && (err == nil || len(r.report.Done)+len(r.report.Cleared)+len(r.report.Mended)+len(r.report.Compared) > 0)
 	return err
 }
 
@@ -116,7 +125,7 @@ func (r *round) inBatches(ctx context.Context, turns sched.Semaphore, marks []ru
 	l := &r.task.live
 	l.begin(marks)
 	for end := r.Runtime.Now() + spread; len(marks) > 0; {
-		batch, rest := r.nextBatch(l, marks, func(rule.Span, rule.Span) bool { return true })
+		batch, rest := r.nextBatch(l, marks, func(first, all rule.Span) bool { return all.Length()/2 <= first.Length()+uint64(liveSpan) })
 		own := marks[:len(batch):len(batch)]
 		marks = rest
 		if b := l.setbacks[batch[0].device]; b.err != nil && !b.isPartial && l.wasted > roundTime {

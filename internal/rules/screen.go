@@ -194,7 +194,7 @@ func (a *alerting) learn(ctx context.Context, findings []finding) error {
 		d := a.screen.devices[f.device]
 		d.quietFrom = min(d.quietFrom, f.From)
 		for _, s := range f.spans {
-			if a.isEpisode(s) {
+			if a.isEpisodeOn(f.device, s) {
 				d.quietFrom = max(d.quietFrom, s.To)
 			}
 		}

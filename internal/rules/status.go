@@ -254,7 +254,7 @@ func (s *Service) Alerts(ctx context.Context) (*rule.Alerts, error) {
 				all.Until = min(in.Until, cmp.Or(all.Until, in.Until))
 			}
 			for _, a := range in.Alerts {
-				if p := c.named(in.Name); (p == nil || !p.Deleted) && mayRead(caller, a) {
+				if p := c.named(in.Name); (p == nil || !p.Deleted && p.Alert != nil) && mayRead(caller, a) {
 					open = append(open, found{in.Name, a})
 				}
 			}

@@ -21,11 +21,14 @@ const (
 )
 
 // try works out what rules would have done since yesterday began, in UTC. It stores nothing.
-func (s *Service) try(ctx context.Context, programs []*program, results []rule.Applied) error {
+func (s *Service) try(ctx context.Context, c *catalog, programs []*program, results []rule.Applied) error {
 	now := s.Runtime.Wall()
 	day := rule.Span{From: now.Truncate(24*time.Hour).AddDate(0, 0, -1).UnixNano(), To: now.UnixNano()}
 	for i, p := range programs {
 		t := trial{evaluator: evaluator{Service: s, program: p, horizon: day.To}, deadline: s.Runtime.Now() + trialTime/time.Duration(len(programs))}
+		if p.spec.SkipsResults {
+			t.skipped = outputsOf(slices.Concat(c.programs, programs)...)
+		}
 		span := day
 		if p.Store != nil {
 			span = t.wholeWindows(day)
@@ -45,6 +48,7 @@ type trial struct {
 	evaluator
 	rule.Trial
 	deadline time.Duration
+	skipped  []rule.Spec
 }
 
 func (t *trial) run(ctx context.Context, span rule.Span) error {
@@ -55,7 +59,7 @@ func (t *trial) run(ctx context.Context, span rule.Span) error {
 	}
 	err := t.eachPage(access.With(ctx, t.caller), scope, func(page []series.Series) (more bool, _ error) {
 		for _, s := range page {
-			if s.ValueOf(series.MeasurementLabel) != rule.EpisodeMeasurement {
+			if s.ValueOf(series.MeasurementLabel) != rule.EpisodeMeasurement && !rule.IsResult(t.skipped, s.Name, s.Device) {
 				names[s.Device] = append(names[s.Device], s.Name)
 			}
 		}

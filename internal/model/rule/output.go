@@ -2,6 +2,7 @@ package rule
 
 import (
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/shardline/shardline/internal/model/series"
@@ -24,6 +25,15 @@ func (o *Output) SourceOf(results series.Device) (_ series.Device, ok bool) {
 		delete(labels, series.MeasurementLabel)
 	}
 	return series.NewDevice(labels), true
+}
+
+// IsResult reports whether a series is among the statistics that some rules write.
+func IsResult(claims []Spec, name string, device series.Device) bool {
+	if len(claims) == 0 {
+		return false
+	}
+	measurement := series.Value(device, series.MeasurementLabel)
+	return slices.ContainsFunc(claims, func(c Spec) bool { return c.Writes.Into == measurement && len(c.Writes.FieldsOf(name)) > 0 })
 }
 
 // FieldsOf returns the fields of which a name may be a statistic. There can be several, as with a_mean_angle.

@@ -21,13 +21,16 @@ type Rule struct {
 	Name   string `json:"name"`
 	Alert  *Alert `json:"alert,omitempty"`
 	Store  *Store `json:"store,omitempty"`
-	Notify string `json:"notify,omitempty"` // the URL of an Alertmanager
+	Notify string `json:"notify,omitempty"` // the URL of an Alertmanager; statistics keep that of an alert which they replace
 
 	Owner access.Grant `json:"owner"`
 	// Revocation is the key that the registry's Grants gain once the owner's token is revoked, if that is a named one.
 	Revocation string `json:"revocation,omitempty"`
 	// Changed is when it came to mean what it does, or was deleted.
 	Changed int64 `json:"changed"`
+	// Defined is since when an alert about silence has been as it is, also across a deletion. It is the earliest time if its name has
+	// had no other, and zero if the definition is from before cluster.Version8.
+	Defined int64 `json:"defined,omitempty"`
 	// Stopped is when statistics were first found unable to run. Once they have Lapsed, no points wait for them. Both need
 	// cluster.Version8, and an owner who is no admin.
 	Stopped int64 `json:"stopped,omitempty"`

@@ -25,8 +25,9 @@ type Spec struct {
 	Every int64
 	// Silence says that the alert is about a lack of points. Its history is not evaluated, as nobody knows the outages of that time.
 	Silence bool
-	// Writes needs cluster.Version8.
-	Writes *Output
+	// Writes needs cluster.Version8. So does SkipsResults, which takes the statistics of all rules out of Reads.
+	Writes       *Output
+	SkipsResults bool
 }
 
 // Output names a rule's results. An alert has only Into.
@@ -66,9 +67,11 @@ type Holding struct {
 	Open   bool // that is long enough
 	// Partial says that it may have begun earlier. Stale says that points have changed which Since rests on.
 	Partial, Stale bool
+	// Until, if not zero, is when its episode ended for lack of a value, which leaves the alert open. It needs cluster.Version8.
+	Until int64
 }
 
-// Ended is an alert that has closed, of which Alertmanager has yet to hear.
+// Ended is an alert that has closed, of which Alertmanager is still being told.
 type Ended struct {
 	Device string
 	Span   Span
@@ -82,6 +85,8 @@ type Given struct {
 	Holding Holding
 	// Stored says that the spans are those of stored results, and so can wait. It needs cluster.Version8.
 	Stored bool
+	// Ended, unless it is empty, is the device's last alert, as in an Ended. It needs cluster.Version8.
+	Ended Span
 }
 
 // Step is a rule's part of a log entry. Its fields apply in order.
@@ -115,6 +120,8 @@ type Report struct {
 	Mended       []Mark
 	Failed       []Failure
 	LapsedBefore int64
+
+	Compared []Mark // which leave the watch's Silences
 }
 
 // Advance begins a round, which is about the times before Horizon. Any before LiveFrom that are still due become marks.
@@ -141,4 +148,8 @@ type Watch struct {
 	WaitVersion                  uint64    `msg:",omitempty"` // of the rules that it followed from
 	Failed                       []Failure `msg:",omitempty"`
 	LapsedBefore                 int64     `msg:",omitempty"`
+	// For an alert about silence, Unchecked becomes Silences, where stored episodes are corrected and none is added.
+	Silences []Mark `msg:",omitempty"`
+	// Recalled says that the holdings have the alerts which were open before the group watched, as in the cluster of a backup.
+	Recalled bool `msg:",omitempty"`
 }

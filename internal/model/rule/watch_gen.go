@@ -353,8 +353,8 @@ func (z *Failure) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Given) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Device)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
 	for za0001 := range z.Names {
@@ -373,6 +373,10 @@ func (z *Given) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Stored)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendInt64(o, z.Ended.From)
+	o = msgp.AppendInt64(o, z.Ended.To)
 	return
 }
 
@@ -477,6 +481,40 @@ func (z *Given) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended")
+			return
+		}
+		for zb0005 > 0 {
+			z.Ended.From, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ended", "From")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.Ended.To, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ended", "To")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -495,20 +533,21 @@ func (z *Given) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + z.Holding.Msgsize() + msgp.BoolSize
+	s += msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + z.Holding.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Device)
 	o = msgp.AppendInt64(o, z.Since)
 	o = msgp.AppendBool(o, z.Open)
 	o = msgp.AppendBool(o, z.Partial)
 	o = msgp.AppendBool(o, z.Stale)
+	o = msgp.AppendInt64(o, z.Until)
 	return
 }
 
@@ -561,6 +600,14 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Until, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -575,7 +622,7 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Holding) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Device) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Device) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -745,8 +792,8 @@ func (z *Output) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.Round)
 	o = msgp.AppendBool(o, z.Live)
 	o = msgp.AppendInt64(o, z.LiveFrom)
@@ -828,6 +875,14 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.LapsedBefore)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Compared)))
+	for za0011 := range z.Compared {
+		o, err = z.Compared[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Compared", za0011)
+			return
+		}
+	}
 	return
 }
 
@@ -1090,6 +1145,27 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Compared")
+			return
+		}
+		if cap(z.Compared) >= int(zb0012) {
+			z.Compared = (z.Compared)[:zb0012]
+		} else {
+			z.Compared = make([]Mark, zb0012)
+		}
+		for za0011 := range z.Compared {
+			bts, err = z.Compared[za0011].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Compared", za0011)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1104,7 +1180,7 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Done {
 		s += z.Done[za0001].Msgsize()
 	}
@@ -1144,7 +1220,10 @@ func (z *Report) Msgsize() (s int) {
 	for za0010 := range z.Failed {
 		s += z.Failed[za0010].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.ArrayHeaderSize
+	for za0011 := range z.Compared {
+		s += z.Compared[za0011].Msgsize()
+	}
 	return
 }
 
@@ -1204,8 +1283,8 @@ func (z Span) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Reads)))
@@ -1230,6 +1309,7 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.SkipsResults)
 	return
 }
 
@@ -1327,6 +1407,14 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SkipsResults, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SkipsResults")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1354,6 +1442,7 @@ func (z *Spec) Msgsize() (s int) {
 	} else {
 		s += z.Writes.Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1664,8 +1753,8 @@ func (z *Wait) Msgsize() (s int) {
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(18)
-	var zb0001Mask uint32 /* 18 bits */
+	zb0001Len := uint32(20)
+	var zb0001Mask uint32 /* 20 bits */
 	_ = zb0001Mask
 	if z.Wait == nil {
 		zb0001Len--
@@ -1682,6 +1771,14 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.LapsedBefore == 0 {
 		zb0001Len--
 		zb0001Mask |= 0x20000
+	}
+	if z.Silences == nil {
+		zb0001Len--
+		zb0001Mask |= 0x40000
+	}
+	if z.Recalled == false {
+		zb0001Len--
+		zb0001Mask |= 0x80000
 	}
 	// variable map header, size zb0001Len
 	o = msgp.AppendMapHeader(o, zb0001Len)
@@ -1831,6 +1928,23 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 			// string "LapsedBefore"
 			o = append(o, 0xac, 0x4c, 0x61, 0x70, 0x73, 0x65, 0x64, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
 			o = msgp.AppendInt64(o, z.LapsedBefore)
+		}
+		if (zb0001Mask & 0x40000) == 0 { // if not omitted
+			// string "Silences"
+			o = append(o, 0xa8, 0x53, 0x69, 0x6c, 0x65, 0x6e, 0x63, 0x65, 0x73)
+			o = msgp.AppendArrayHeader(o, uint32(len(z.Silences)))
+			for za0011 := range z.Silences {
+				o, err = z.Silences[za0011].MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Silences", za0011)
+					return
+				}
+			}
+		}
+		if (zb0001Mask & 0x80000) == 0 { // if not omitted
+			// string "Recalled"
+			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x61, 0x6c, 0x6c, 0x65, 0x64)
+			o = msgp.AppendBool(o, z.Recalled)
 		}
 	}
 	return
@@ -2103,6 +2217,31 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LapsedBefore")
 				return
 			}
+		case "Silences":
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silences")
+				return
+			}
+			if cap(z.Silences) >= int(zb0012) {
+				z.Silences = (z.Silences)[:zb0012]
+			} else {
+				z.Silences = make([]Mark, zb0012)
+			}
+			for za0011 := range z.Silences {
+				bts, err = z.Silences[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Silences", za0011)
+					return
+				}
+			}
+		case "Recalled":
+			z.Recalled, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recalled")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2163,6 +2302,10 @@ func (z *Watch) Msgsize() (s int) {
 	for za0010 := range z.Failed {
 		s += z.Failed[za0010].Msgsize()
 	}
-	s += 13 + msgp.Int64Size
+	s += 13 + msgp.Int64Size + 9 + msgp.ArrayHeaderSize
+	for za0011 := range z.Silences {
+		s += z.Silences[za0011].Msgsize()
+	}
+	s += 9 + msgp.BoolSize
 	return
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
@@ -39,6 +38,12 @@ func brokenOnSomeSeed(t *testing.T, size shape, run func(*rig) error) error {
 	return nil
 }
 
+func onTwoSeeds(t *testing.T, size shape, run func(*rig) error) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) { r.Must(run(r)) })
+	})
+}
+
 func silenceRule(silentFor string) string {
 	return `rules: [{name: silent, alert: {series: power, silent_for: ` + silentFor + `}, notify: "http://alertmanager"}]`
 }
@@ -59,7 +64,7 @@ func (r *rig) keepsFiring(limit time.Duration) error {
 
 func TestASilenceAlertStaysOpenInANewGroup(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, shape{nodes: 3, groups: 2, windows: 1, placeBy: "turbine"}, func(r *rig) error {
+	onTwoSeeds(t, shape{nodes: 3, groups: 2, windows: 1, placeBy: "turbine"}, func(r *rig) error {
 		r.applyRules(silenceRule("3m"))
 		r.put("power", 0, r.wall(), 0, 1)
 		r.Await(4*time.Minute, r.isFiring("silent P0"))
@@ -71,13 +76,12 @@ func TestASilenceAlertStaysOpenInANewGroup(t *testing.T) {
 		defer moved()
 		return r.keepsFiring(time.Minute)
 	})
-	knownbug.Expect(t, "alerts_close_without_cause", broken, "silent P0 has been resolved")
 }
 
 // The turbines fall silent one after another, so some alert has just opened whenever the leader dies.
 func TestANewSilenceAlertOutlastsAnElection(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnThree, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnThree, func(r *rig) error {
 		r.applyRules(silenceRule("10s"))
 		r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
 		for turbine := range 32 {
@@ -92,12 +96,11 @@ func TestANewSilenceAlertOutlastsAnElection(t *testing.T) {
 		r.leaderOf(0).Kill()
 		return r.keepsFiring(30 * time.Second)
 	})
-	knownbug.Expect(t, "alerts_close_without_cause", broken, `silent P\d+ has been resolved`)
 }
 
 func TestAnAlertStaysOpenWhileFullDisksRefuseItsPoints(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnThree, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnThree, func(r *rig) error {
 		var refusal error
 		r.every(time.Second, func() {
 			var b batch.Builder
@@ -117,12 +120,11 @@ func TestAnAlertStaysOpenWhileFullDisksRefuseItsPoints(t *testing.T) {
 		r.Must(r.isFiring("hot P0")())
 		return r.keepsFiring(time.Minute)
 	})
-	knownbug.Expect(t, "alerts_close_without_cause", broken, "hot P0 has been resolved")
 }
 
 func TestASilenceAlertOutlastsItsDevicesLastPoint(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnThree, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnThree, func(r *rig) error {
 		r.put("power", 0, r.wall()-int64(2*time.Hour), 0, 1)
 		r.applyRules(silenceRule("1m"))
 		r.Await(time.Minute, r.isFiring("silent P0"))
@@ -132,7 +134,6 @@ func TestASilenceAlertOutlastsItsDevicesLastPoint(t *testing.T) {
 		r.Sleep(time.Minute)
 		return r.isFiring("silent P0")()
 	})
-	knownbug.Expect(t, "alerts_close_without_cause", broken, `Alertmanager has \[\], want \["silent P0"\]`)
 }
 
 // alertmanager knows an alert by all its labels, and has a clock of its own. The pager is simpler in both.
@@ -200,31 +201,29 @@ func (r *rig) openAndClose(told []*alertmanager) {
 
 func TestAnAlertEndsInAnAlertmanagerWhoseClockIsBehind(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnOne, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
 		told := r.useAlertmanagers(1)
 		told[0].behind = 30 * time.Second
 		r.openAndClose(told)
 		r.Sleep(2 * time.Minute)
 		return told[0].hasOpen(0)()
 	})
-	knownbug.Expect(t, "alert_close_is_lost", broken, "1 alerts are firing, want 0")
 }
 
 func TestAnAlertEndsInEachAlertmanagerBehindOneAddress(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnOne, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
 		told := r.useAlertmanagers(2)
 		r.openAndClose(told)
 		r.Sleep(2 * time.Minute)
 		return errors.Join(told[0].hasOpen(0)(), told[1].hasOpen(0)())
 	})
-	knownbug.Expect(t, "alert_close_is_lost", broken, "1 alerts are firing, want 0")
 }
 
 // Alertmanager forgets its alerts in a restart, but not whom it has paged. So it must hear of the close again.
 func TestARestartedAlertmanagerHearsOfARecentClose(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnOne, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
 		told := r.useAlertmanagers(1)
 		r.openAndClose(told)
 		r.Sleep(20 * time.Second)
@@ -234,12 +233,11 @@ func TestARestartedAlertmanagerHearsOfARecentClose(t *testing.T) {
 		}
 		return nil
 	})
-	knownbug.Expect(t, "alert_close_is_lost", broken, "the close is not sent again")
 }
 
 func TestAnAlertClosesWhenStatisticsTakeItsRulesName(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnOne, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
 		r.put("a", 0, r.wall()-int64(time.Hour), 0, 9)
 		r.applyRules(hotRule)
 		r.Await(time.Minute, r.isFiring("hot P0"))
@@ -248,42 +246,30 @@ func TestAnAlertClosesWhenStatisticsTakeItsRulesName(t *testing.T) {
 		r.Must(r.hasAlerts(map[string]int64{})())
 		return r.isFiring()()
 	})
-	knownbug.Expect(t, "alert_close_is_lost", broken, `Alertmanager has \["hot P0"\], want \[\]`)
 }
 
 func TestASilenceEndsOnARestoredCluster(t *testing.T) {
 	t.Parallel()
-	var unended atomic.Bool
 	afterBackups(t, func(h *storeHistory, r *rig) {
 		r.applyRules(silenceRule("30s"))
 		r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
-		last := r.wall()
+		last := secondsIn(60)
 		r.put("power", 0, last, 0, 1)
-		r.Await(time.Minute, r.hasPoints("silent", map[int64]float64{last + 1: 1}))
+		r.Await(2*time.Minute, r.hasPoints("silent", map[int64]float64{last + 1: 1}))
 		h.backUp(r, false)
 	}, func(r *rig) {
-		r.every(2*time.Second, func() { r.put("power", 0, r.wall(), 0, 1) })
-		r.Sleep(90 * time.Second)
-		r.stopClients()
-		all, err := r.timelines("silent")
-		r.Must(err)
-		for _, episodes := range all {
-			if len(episodes) == 1 {
-				r.Counts["broken"]++
-				unended.Store(true)
-			}
-		}
+		r.Await(10*time.Second, r.isFiring("silent P0"))
+		r.Must(r.keepsFiring(time.Minute))
+		back := r.wall()
+		r.put("power", 0, back, 10*time.Second, make([]float64, 100)...)
+		r.Await(10*time.Second, r.isFiring())
+		r.settlesAt("silent", map[int64]float64{secondsIn(60) + 1: 1, back: 0})
 	})
-	var broken error
-	if unended.Load() {
-		broken = errors.New("the episode has no end")
-	}
-	knownbug.Expect(t, "alert_close_is_lost", broken, "the episode has no end")
 }
 
 func TestADeviceWhosePointsComeLateAlerts(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnOne, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
 		const late = int64(5 * time.Minute)
 		since := r.wall() - late - int64(time.Hour)
 		r.put("a", 0, since, time.Minute, slices.Repeat([]float64{9}, 60)...)
@@ -294,12 +280,11 @@ func TestADeviceWhosePointsComeLateAlerts(t *testing.T) {
 		r.Sleep(time.Minute)
 		return r.isFiring("hot P0")()
 	})
-	knownbug.Expect(t, "pages_missed_or_false", broken, `Alertmanager has \[\], want \["hot P0"\]`)
 }
 
 func TestTheStatisticsOfAHealthyDeviceAreNotSilent(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnOne, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
 		r.put("power", 0, r.wall()-int64(3*time.Hour), 10*time.Minute, slices.Repeat([]float64{1}, 19)...)
 		r.applyRules(strings.Replace(silenceRule("15m"), "power", `'{turbine="P0"}'`, 1))
 		r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
@@ -312,12 +297,11 @@ func TestTheStatisticsOfAHealthyDeviceAreNotSilent(t *testing.T) {
 		}
 		return nil
 	})
-	knownbug.Expect(t, "pages_missed_or_false", broken, "hourly is silent")
 }
 
 func TestDevicesWhoseLabelsAreNotASCIIHaveAnAlertEach(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnOne, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
 		told := r.useAlertmanagers(1)
 		var b batch.Builder
 		for _, name := range []string{"水泵", "风机"} {
@@ -333,5 +317,4 @@ func TestDevicesWhoseLabelsAreNotASCIIHaveAnAlertEach(t *testing.T) {
 		}
 		return told[0].hasOpen(2)()
 	})
-	knownbug.Expect(t, "pages_missed_or_false", broken, "1 alerts are firing, want 2")
 }

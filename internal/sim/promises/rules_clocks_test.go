@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/rule"
 )
 
@@ -13,7 +12,7 @@ const yearsBehind = -20 * 365 * 24 * time.Hour
 
 func TestALeaderWhoseClockIsBehindResolvesNoAlert(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnThree, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnThree, func(r *rig) error {
 		r.put("a", 0, r.wall()-int64(time.Hour), 0, 9)
 		r.applyRules(hotRule)
 		r.Await(time.Minute, r.isFiring("hot P0"))
@@ -21,12 +20,11 @@ func TestALeaderWhoseClockIsBehindResolvesNoAlert(t *testing.T) {
 		r.leaderOf(0).Process.Skew = yearsBehind
 		return r.keepsFiring(time.Minute)
 	})
-	knownbug.Expect(t, "slow_node_clock_stops_rules", broken, "hot P0 has been resolved")
 }
 
 func TestRulesGoOnWithOneNodeDownAndOneClockBehind(t *testing.T) {
 	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnThree, func(r *rig) error {
+	onTwoSeeds(t, oneGroupOnThree, func(r *rig) error {
 		r.applyRules(`rules: [{name: ten, store: {series: '{_measurement="plant"}', every: 10s, functions: sum, into: ten}}]`)
 		r.applyRules(hotRule)
 		r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
@@ -38,5 +36,4 @@ func TestRulesGoOnWithOneNodeDownAndOneClockBehind(t *testing.T) {
 		r.Sleep(90 * time.Second)
 		return errors.Join(r.hasPoints("a_sum", map[int64]float64{at: 9})(), r.hasAlerts(map[string]int64{"hot P0": at})())
 	})
-	knownbug.Expect(t, "slow_node_clock_stops_rules", broken, `a_sum has no points\nthe open alerts are map\[\], want .*`)
 }

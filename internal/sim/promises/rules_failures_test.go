@@ -228,7 +228,7 @@ func TestNewWindowsAreRefusedBesideFinalOnes(t *testing.T) {
 	})
 }
 
-// The first cluster may still be running, and its turbine still hot. The copy has no senders, so its hold runs out.
+// The first cluster may still be running, and its turbine still hot. The copy gets a point of its own.
 func TestARestoredCopyTellsTheOriginalsAlertmanagerNothing(t *testing.T) {
 	t.Parallel()
 	var posted atomic.Int64
@@ -238,6 +238,7 @@ func TestARestoredCopyTellsTheOriginalsAlertmanagerNothing(t *testing.T) {
 		r.Await(time.Minute, r.isFiring("hot P0"))
 		h.backUp(r, false)
 	}, func(r *rig) {
+		r.put("a", 0, r.wall(), 0, 1)
 		r.Sleep(4 * time.Minute)
 		if _, isTold := r.pager.endsAt["hot P0"]; isTold && len(r.firing()) == 0 {
 			posted.Add(1)

@@ -185,7 +185,7 @@ func heldAt(points map[int64]float64, at int64) (v float64, age int64) {
 	return v, age
 }
 
-// wantedEpisodes is the model of an alert, long after the last point. No value of b holds then, so none is open.
+// wantedEpisodes is the model of an alert, long after the last point. No value of b holds then, so each has ended.
 func (all timelines) wantedEpisodes(name string, turbines int, least int64, when func(difference, mode float64) bool) timelines {
 	want := timelines{}
 	for turbine := range turbines {
@@ -197,9 +197,7 @@ func (all timelines) wantedEpisodes(name string, turbines int, least int64, when
 			times = append(times, t, t+holdOfB)
 		}
 		slices.Sort(times)
-		output := series.Series{Name: name, Device: series.NewDevice(map[string]string{
-			series.MeasurementLabel: rule.EpisodeMeasurement, rule.SourceLabel: "plant", "turbine": fmt.Sprint("P", turbine),
-		})}
+		output := episodesOf(name, turbine)
 		var since int64
 		for _, t := range times {
 			x, ageOfA := heldAt(a, t)
@@ -220,6 +218,42 @@ func (all timelines) wantedEpisodes(name string, turbines int, least int64, when
 	return want
 }
 
+// awaitsLatePoints checks the alert hot once all holds have run out. It must be open if it was due at its device's newest point, and
+// closed if the last values make its condition false.
+func (r *rig) awaitsLatePoints(turbines int) error {
+	all, err := r.timelines(`{_measurement="plant"}`)
+	open, listErr := r.openAlerts(r.Any())
+	if err != nil || listErr != nil {
+		return errors.Join(err, listErr)
+	}
+	episodes := all.wantedEpisodes("hot", turbines, hotFor, isHot)
+	for turbine := range turbines {
+		device, name, now := plant("plant", turbine), fmt.Sprint("hot P", turbine), r.wall()
+		a, ageOfA := heldAt(all[series.Series{Name: "a", Device: device}], now)
+		b, ageOfB := heldAt(all[series.Series{Name: "b", Device: device}], now)
+		mode, ageOfMode := heldAt(all[series.Series{Name: "mode", Device: device}.Text()], now)
+		state, age := heldAt(episodes[episodesOf("hot", turbine)], now-min(ageOfA, ageOfB, ageOfMode))
+		_, isOpen := open[name]
+		switch mayHold := max(ageOfA, ageOfB, ageOfMode) < math.MaxInt64 && isHot(a-b, mode); {
+		case isOpen && !mayHold:
+			return fmt.Errorf("%s is open, though a point has ended its condition", name)
+		case !isOpen && state == 1 && age >= hotFor:
+			return fmt.Errorf("%s is closed, though it was due at the newest point", name)
+		case isOpen != slices.Contains(r.firing(), name):
+			return fmt.Errorf("the open alerts are %v, and Alertmanager has %q", open, r.firing())
+		}
+	}
+	return nil
+}
+
+func isHot(difference, mode float64) bool { return difference > 0 && mode == spell.Code("RUN") }
+
+func episodesOf(name string, turbine int) series.Series {
+	return series.Series{Name: name, Device: series.NewDevice(map[string]string{
+		series.MeasurementLabel: rule.EpisodeMeasurement, rule.SourceLabel: "plant", "turbine": fmt.Sprint("P", turbine),
+	})}
+}
+
 // agreeWithModels fails unless all that plantRules store is what their models make of the points.
 func (r *rig) agreeWithModels(turbines int) error {
 	all, err := r.timelines(`{turbine=~"P.*"}`)
@@ -227,7 +261,7 @@ func (r *rig) agreeWithModels(turbines int) error {
 		return err
 	}
 	ten, minute := all.wantedStatistics()
-	episodes := all.wantedEpisodes("hot", turbines, hotFor, func(d, mode float64) bool { return d > 0 && mode == spell.Code("RUN") })
+	episodes := all.wantedEpisodes("hot", turbines, hotFor, isHot)
 	maps.Copy(episodes, all.wantedEpisodes("spike", turbines, 0, func(d, mode float64) bool { return d > 4 && mode != spell.Code("CURTAILED") }))
 	r.Counts["statistics checked"], r.Counts["alerts checked"] = len(ten), len(episodes)
 	return errors.Join(all.of("plant_10s").differFrom(ten), all.of("plant_1m").differFrom(minute), all.of(rule.EpisodeMeasurement).differFrom(episodes))

@@ -1,13 +1,14 @@
 package promises
 
 import (
-	"errors"
+	"context"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -47,20 +48,59 @@ func TestARestoredSilenceOutlastsAChangeOfItsPoints(t *testing.T) {
 
 func TestARestoredSilenceGoesWithItsDeletedPoints(t *testing.T) {
 	t.Parallel()
-	var broken error
-	result := simulate(1, []int{3}, func(r *rig) {
-		r.fallSilent()
-		r.expect(true, backups.Request{Action: backups.Create})
-		r.deleteAll(chart.Deletion{Selectors: []string{"a"}, Start: secondsIn(0), End: secondsIn(100)})
-		r.settlesAt("silent", nil)
-		r.expect(true, backups.Request{Action: backups.Restore, Selectors: []string{"silent"}})
-		r.Sleep(2 * time.Minute)
-		if broken = r.hasPoints("silent", nil)(); r.hasPoints("silent", silenceOf(30, 150))() == nil {
-			broken = errors.New("the episode is left")
-		}
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.fallSilent()
+			r.expect(true, backups.Request{Action: backups.Create})
+			r.deleteAll(chart.Deletion{Selectors: []string{"a"}, Start: secondsIn(0), End: secondsIn(100)})
+			r.settlesAt("silent", nil)
+			r.expect(true, backups.Request{Action: backups.Restore, Selectors: []string{"silent"}})
+			r.settlesAt("silent", nil)
+			r.expect(true, backups.Request{Action: backups.Restore, Selectors: []string{"silent", "a"}})
+			r.settlesAt("silent", silenceOf(30, 150))
+		})
 	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "restored_silence_outlasts_its_points", broken, "the episode is left")
+}
+
+func TestASilenceFollowsTheDeletesThatItsRuleMissed(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		const file = `rules: [{name: silent, alert: {series: a, silent_for: 40s}}]`
+		withoutTheRule := func(change func()) {
+			r.surely(func(ctx context.Context, n *node.Node) error { return n.Rules.Delete(ctx, "silent") })
+			r.Sleep(20 * time.Second)
+			change()
+			r.applyRules(file)
+		}
+		r.put("a", 0, secondsIn(-900), 5*time.Minute, 1, 1, 1) // nobody watched these gaps
+		r.put("a", 0, secondsIn(-10), 20*time.Second, 1, 1)
+		r.fallSilent()
+		withoutTheRule(func() { r.put("a", 0, secondsIn(50), 0, 1) })
+		r.settlesAt("silent", silenceOf(50, 150))
+		withoutTheRule(func() {
+			r.deleteAll(chart.Deletion{Selectors: []string{"a"}, Start: secondsIn(20), End: secondsIn(100)})
+		})
+		r.settlesAt("silent", silenceOf(10, 150))
+		withoutTheRule(func() { r.deleteAll(chart.Deletion{Selectors: []string{"a"}}) })
+		r.settlesAt("silent", nil)
+	})
+}
+
+func TestASilenceOutlastsItsDefinitionAndTheExpiryOfItsPoints(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			const file = `rules: [{name: silent, alert: {series: a, silent_for: 40s}}]`
+			r.fallSilent()
+			if seed%2 == 0 {
+				r.applyRules(strings.Replace(file, "40s", "1h", 1))
+			} else {
+				r.surely(func(ctx context.Context, n *node.Node) error { return n.Rules.Delete(ctx, "silent") })
+				r.deleteAll(chart.Deletion{Selectors: []string{"a"}, Start: secondsIn(160), End: secondsIn(9999)})
+				r.keepPlant(time.Second)
+				r.Sleep(15 * time.Minute) // its series leaves the index
+				r.applyRules(file)
+			}
+			r.settlesAt("silent", silenceOf(30, 150))
+		})
+	})
 }

@@ -64,7 +64,10 @@ func (r *rig) tormentRules() {
 	r.pager.down = false
 	op.awaitRecovery()
 	r.Sleep(time.Duration(holdOfB))
-	r.Await(90*time.Second, func() error { return r.agreeWithModels(plantTurbines) })
+	r.Await(90*time.Second, func() error { return errors.Join(r.agreeWithModels(plantTurbines), r.awaitsLatePoints(plantTurbines)) })
+	for turbine := range plantTurbines { // which ends what is still open
+		r.put("a", turbine, r.wall(), 0, -1)
+	}
 	r.Await(time.Minute, r.hasAlerts(map[string]int64{}))
 	r.Await(time.Minute, r.isFiring())
 }

@@ -52,6 +52,16 @@ func (w Watcher) Now(ctx context.Context) (int64, error) {
 	return now.earliest, err
 }
 
+// NowNear is Now, unless too few replicas answer to outvote a slow clock. It then goes by the clock that is nearer to a time which
+// has surely been reached.
+func (w Watcher) NowNear(ctx context.Context, reached int64) (int64, error) {
+	now, err := w.r.askClocks(ctx)
+	if reached > now.earliest/2+now.latest/2 {
+		return now.latest, err
+	}
+	return now.earliest, err
+}
+
 // RefusesWrites reports whether the group has no room for points.
 func (w Watcher) RefusesWrites() bool {
 	return w.r.checkDisks(space.Full) != nil || !w.r.headHasRoom(w.State.Stats().HeadBytes)

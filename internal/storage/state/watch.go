@@ -48,6 +48,9 @@ type watch struct {
 	leftOut               rule.Marks
 	wait                  wait
 	failed                failures
+	silences              rule.Marks
+	recalled              bool
+	skipped               []rule.Spec // the group's claims, if the spec skips results
 }
 
 func (w *watch) allMarks() [4]rule.Marks {
@@ -61,6 +64,7 @@ func newWatch(stored *rule.Watch) *watch {
 		holdings: map[string]rule.Holding{}, ended: map[string]rule.Span{},
 		unchecked: rule.MarksOf(stored.Unchecked), restored: rule.MarksOf(stored.Restored), leftOut: rule.MarksOf(stored.LeftOut),
 		wait: newWait(stored.Wait, stored.WaitVersion), failed: newFailures(stored.Failed, stored.LapsedBefore),
+		silences: rule.MarksOf(stored.Silences), recalled: stored.Recalled,
 	}
 	for _, h := range stored.Holdings {
 		w.holdings[h.Device] = h
@@ -82,7 +86,7 @@ func (w *watch) stored() rule.Watch {
 		Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon, Reached: w.reached, Given: w.given,
 		Fresh: w.fresh.List(), Taken: w.taken.List(), Backlog: w.backlog.List(), Holdings: w.listHoldings(), Ended: w.listEnded(),
 		Unchecked: w.unchecked.List(), Restored: w.restored.List(), LeftOut: w.leftOut.List(), Wait: w.wait.Wait, WaitVersion: w.wait.version,
-		Failed: w.failed.list(), LapsedBefore: w.failed.lapsedBefore,
+		Failed: w.failed.list(), LapsedBefore: w.failed.lapsedBefore, Silences: w.silences.List(), Recalled: w.recalled,
 	}
 }
 
@@ -109,7 +113,7 @@ func (w *watch) reads(r *record) bool { return w.readsName(r.name, r.device.key)
 
 func (w *watch) readsName(name string, device series.Device) bool {
 	field := series.Field(name)
-	return (w.spec.Every == 0 || field == name) && anyPicks(w.series, series.Series{Name: field, Device: device})
+	return (w.spec.Every == 0 || field == name) && anyPicks(w.series, series.Series{Name: field, Device: device}) && !rule.IsResult(w.skipped, field, device)
 }
 
 func (w *watch) readsFrom(d *device) bool {
@@ -127,7 +131,9 @@ func (ws *watches) named(name string) *watch {
 func (ws *watches) settle() {
 	ws.horizon = math.MinInt64
 	for _, w := range ws.all {
-		ws.horizon = max(ws.horizon, w.horizon)
+		if ws.horizon = max(ws.horizon, w.horizon); w.spec.SkipsResults {
+			w.skipped = ws.claims
+		}
 	}
 	if !slices.ContainsFunc(ws.all, func(w *watch) bool { return w.spec.Every == 0 }) {
 		ws.beat = 0
@@ -161,6 +167,7 @@ func (e *Watch) apply(s *State, _ []byte) *Result {
 	ws := &s.watches
 	if e.OnlyClaims {
 		ws.claim(e.Claims, math.MaxInt)
+		ws.settle()
 		return &Result{}
 	}
 	isOlder := func(spec rule.Spec) bool { return !spec.IsCurrent() && len(ws.all) > 0 && ws.all[0].spec.IsCurrent() }
@@ -178,6 +185,7 @@ func (e *Watch) apply(s *State, _ []byte) *Result {
 			}
 			former := w
 			if w = newWatch(&anew); former != nil && spec.IsCurrent() {
+				w.inheritAlerts(former)
 				s.succeed(w, former)
 			} else if former != nil {
 				s.inheritMarks(w, former)
@@ -232,7 +240,7 @@ func (e *Evaluate) apply(s *State, _ []byte) *Result {
 
 func (w *watch) report(r *rule.Report) {
 	if r.Live {
-		w.due = w.horizon
+		w.due, w.recalled = w.horizon, w.spec.IsCurrent()
 		for device := range w.taken {
 			w.taken.Remove(device, rule.Span{From: r.LiveFrom, To: math.MaxInt64})
 		}
@@ -243,6 +251,9 @@ func (w *watch) report(r *rule.Report) {
 	}
 	for _, m := range r.Cleared {
 		w.backlog.Remove(m.Device, m.Span)
+	}
+	for _, m := range r.Compared {
+		w.silences.Remove(m.Device, m.Span)
 	}
 	for _, m := range r.Added {
 		w.backlog.Add(m.Device, m.Span)
@@ -314,12 +325,16 @@ func (s *State) advance(w *watch, a *rule.Advance) {
 	}
 	clear(w.fresh)
 	for _, m := range w.unchecked.List() {
-		w.backlog.Add(m.Device, m.Span)
+		if w.spec.Silence {
+			w.silences.Add(m.Device, m.Span)
+		} else {
+			w.backlog.Add(m.Device, m.Span)
+		}
 	}
 	clear(w.unchecked)
 	s.checkRestored(w)
 	if a.Horizon < w.horizon { // the clocks have gone back, and those times will be due again
-		for _, marks := range []rule.Marks{w.taken, w.backlog} {
+		for _, marks := range []rule.Marks{w.taken, w.backlog, w.silences} {
 			for device := range marks {
 				marks.Remove(device, rule.Span{From: a.Horizon, To: math.MaxInt64})
 			}

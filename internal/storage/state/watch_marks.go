@@ -182,9 +182,11 @@ func (s *State) succeed(w, former *watch) {
 	}
 }
 
-// isMarked keeps a device's series in the index, since their names lead to their results.
+// isMarked keeps a device's series in the index, since their names lead to their results, and deleting them closes its alerts.
 func (s *State) isMarked(d *device) bool {
-	return slices.ContainsFunc(s.watches.all, func(w *watch) bool { return w.earliestMark(d.key) < math.MaxInt64 || w.failed.spans[d.key] != nil })
+	return slices.ContainsFunc(s.watches.all, func(w *watch) bool {
+		return w.earliestMark(d.key) < math.MaxInt64 || w.failed.spans[d.key] != nil || w.spec.IsCurrent() && w.holdings[d.key].Open
+	})
 }
 
 func (w *watch) earliestMark(device string) int64 {

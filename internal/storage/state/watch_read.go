@@ -27,7 +27,7 @@ func (s *State) Watches() (all []WatchSummary) {
 	for _, w := range s.watches.all {
 		sum := WatchSummary{
 			Spec: w.spec, Round: w.round, Due: w.due, Horizon: w.horizon,
-			Fresh: len(w.fresh), Taken: len(w.taken), Backlog: len(w.backlog) + len(w.unchecked),
+			Fresh: len(w.fresh), Taken: len(w.taken), Backlog: len(w.backlog) + len(w.unchecked) + len(w.silences),
 			Ended: len(w.ended), Given: len(w.given) + len(w.restored), Failed: len(w.failed.spans),
 		}
 		for _, spans := range w.leftOut {
@@ -61,7 +61,7 @@ func (s *State) Watch(name string) (progress rule.Watch) {
 }
 
 // Alerts returns those of a rule that are open on the group's devices, those that it has yet to hand over, and those whose end
-// has yet to be sent.
+// is still being sent.
 func (s *State) Alerts(name string) (open, given []rule.Holding, ended []rule.Ended) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()

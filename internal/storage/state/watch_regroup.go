@@ -19,7 +19,7 @@ func (s *State) splitWatches() {
 }
 
 func (w *watch) keepOnly(isOwn func(device string) bool) {
-	for _, marks := range [...]rule.Marks{w.fresh, w.taken, w.backlog, w.unchecked, w.restored, w.leftOut} {
+	for _, marks := range [...]rule.Marks{w.fresh, w.taken, w.backlog, w.unchecked, w.restored, w.leftOut, w.silences} {
 		maps.DeleteFunc(marks, func(device string, _ []rule.Span) bool { return !isOwn(device) })
 	}
 	w.failed.keepOnly(isOwn)
@@ -53,6 +53,7 @@ func (s *State) transferWatches(t *Transit, after cluster.Homes) {
 			case isOwn:
 				s.addHistory(w, d, w.horizon)
 			default:
+				w.giveSilences(d.key)
 				s.give(w, d)
 			}
 		}
@@ -97,10 +98,14 @@ func (e *HandOver) apply(s *State, _ []byte) *Result {
 			marks.Add(g.Device, span.Meet(rule.Span{From: math.MinInt64, To: w.horizon}))
 			w.reached = max(w.reached, span.To)
 		}
+		if _, has := w.ended[g.Device]; !has && g.Ended != (rule.Span{}) && !w.holdings[g.Device].Open {
+			w.ended[g.Device] = g.Ended
+		}
 		if g.Holding.Open && !w.holdings[g.Device].Open {
 			w.holdings[g.Device] = g.Holding
 			if w.spec.IsCurrent() { // it may have ended before the next round
 				w.backlog.Add(g.Device, rule.Span{From: g.Holding.Since, To: w.horizon})
+				delete(w.ended, g.Device)
 			}
 			w.doubtHolding(g.Device)
 			w.voidRound(s.Applied)

@@ -11,9 +11,8 @@ import (
 // A device's points do not show where it has had others, nor does a group know a device that is gone. But the results do, and they
 // lie in another group. So that group has their source's compare all their span when a rule begins, and when others write them.
 
-// mayWriteTo leaves out alerts about silence, whose history nobody can evaluate.
 func (w *watch) mayWriteTo(d *device) bool {
-	return w.spec.IsCurrent() && !w.spec.Silence && series.Series{Device: d.key}.ValueOf(series.MeasurementLabel) == w.spec.Writes.Into
+	return w.spec.IsCurrent() && series.Series{Device: d.key}.ValueOf(series.MeasurementLabel) == w.spec.Writes.Into
 }
 
 // checksResultsOn leaves out a rule that has yet to begin, and will then compare all.

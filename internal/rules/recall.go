@@ -1,0 +1,77 @@
+package rules
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/rule"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// A backup has no watches. But an alert that was open then has an episode with no end, so a group begins with those alerts.
+// Its first round judges them like any that are open, before anyone hears of them, and before history can end their episodes.
+
+func (r *round) mustRecall() bool { return r.Alert != nil && r.spec.IsCurrent() && !r.watch.Recalled }
+
+// recallAlerts adds them to the round's holdings.
+func (r *round) recallAlerts(ctx context.Context) error {
+	if !r.mustRecall() {
+		return nil
+	}
+	checked, known := r.group.State.Stats().Applied, r.group.State.KnownDevices(r.Name)
+	for _, h := range r.watch.Holdings {
+		delete(known, h.Device)
+	}
+	r.recalled = map[series.Device]bool{}
+	for devices := range slices.Chunk(slices.Sorted(maps.Keys(known)), batchSeries) {
+		open, err := r.unendedOn(ctx, devices)
+		if err != nil {
+			return err
+		}
+		var gone []rule.Given // their series enter the index, so that a delete finds them
+		for _, h := range open {
+			if r.recalled[h.Device] = true; len(known[h.Device]) > 0 {
+				gone = append(gone, rule.Given{Device: h.Device, Names: slices.Sorted(slices.Values(known[h.Device]))})
+			}
+		}
+		if len(gone) > 0 {
+			if err := r.group.Commit(ctx, &state.HandOver{Checked: checked, Name: r.Name, Devices: gone, ID: r.spec.ID}); err != nil {
+				return err
+			}
+		}
+		r.watch.Holdings = append(r.watch.Holdings, open...)
+		r.noteSilent(open)
+	}
+	return nil
+}
+
+// unendedOn returns an alert for each of some devices whose last stored episode has no end.
+func (r *round) unendedOn(ctx context.Context, devices []series.Device) (open []rule.Holding, _ error) {
+	if err := r.alerting.Acquire(ctx, r.Runtime); err != nil {
+		return nil, err
+	}
+	defer r.alerting.Release()
+	ctx, cancel := r.Runtime.WithTimeout(ctx, 2*callLimit)
+	defer cancel()
+	results := make([]result, len(devices))
+	for i, device := range devices {
+		results[i] = result{series: episodesOf(r.Name, device), source: job{device: device}}
+	}
+	results = r.own(results)
+	probes := make([]probe, len(results))
+	for i, res := range results {
+		probes[i] = probe{res.series, math.MaxInt64}
+	}
+	lasts, err := r.nearest(ctx, access.Unlimited, probes, chart.Last)
+	for i, last := range lasts {
+		if last != nil && last.V == 1 {
+			open = append(open, rule.Holding{Device: results[i].source.device, Since: last.T, Open: true, Stale: true})
+		}
+	}
+	return open, err
+}
