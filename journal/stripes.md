@@ -1,6 +1,8 @@
 # Stripes: history beyond its cell
 Status: current. [placement.md](../docs/internals/placement.md#stripes) has the rules.
 
+**The figures below are of the first design, with one anchor for each stripe. It [got formulas refused](bugs/stripes_part_a_devices_fields.md), and that entry has the present design's.**
+
 ## The problem
 
 In the [large target](where-the-time-goes.md), a burst on one farm filled its six nodes while twelve idled. [Helpers](helpers.md) that fetched pages during the burst lost to the links, so the copies must lie elsewhere before it.
@@ -78,5 +80,4 @@ The last row counts only the nodes that share its striped slices.
 - **The present is not spread.** A live series' last 42 hours or less lie on the span's three holders, and plans, heads and levels on the three replicas. A loaded history has the present week in one layer, which is striped, so it flatters short boards.
   Striping the layers of 42 hours would move under a third of a day's chart, and put more late points on one node.
 - **Sparse series gain only in spans of 16 and 64 windows,** and a farm of under 64 series has one stripe in a span.
-- **Runs that overlap across a stripe's edge have one near node,** the anchor, until they merge. If it fails, the smaller runs are copied, which [can be too many](bugs/backfill_shares_only_an_anchor.md).
 - **A restore stores slices with their spans,** and they then move.

@@ -174,8 +174,8 @@ func (g *groupPlan) sitesOf(s *wire.Segment, runs []uint32) scatter.Sites {
 	return at
 }
 
-// byLargest is for runs that share no holder, as while a window's slices move, or only their stripe's anchor, which
-// may fail. The smaller ones are then to be copied.
+// byLargest is for runs that share no holder, as while a window's slices move, or only one, which may fail.
+// The smaller ones are then to be copied.
 func (g *groupPlan) byLargest(at scatter.Sites, runs []uint32) scatter.Sites {
 	largest := slices.MaxFunc(runs, func(a, b uint32) int { return cmp.Compare(g.Files[a].Size, g.Files[b].Size) })
 	best, all := g.Files[largest].Holders, make([]cluster.NodeID, 0, len(at.Nodes)+cluster.Copies)

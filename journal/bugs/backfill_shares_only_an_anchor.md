@@ -8,9 +8,6 @@ State: fixed
 
 **Cause.** New slices lay with their span, and so shared only the anchor with the striped one. Without that node, the query had to copy all of the backfill's runs.
 
-**Fix.** Seals, bulk writes and merges store long runs in the stripe whose slices they overlap, and such slices stay there.
-That alone failed when the first layer went to its stripe later, and left the others behind. So dense runs that overlap nothing now begin in their stripe.
+**Fix.** At first, seals, bulk writes and merges stored long runs in the stripe whose slices they overlapped. That left cases out. All stripes of a span now [share two holders](stripes_part_a_devices_fields.md), and that code is gone.
 
-**A lead that is left.** Two layers that both lie with their span are parted if only one goes to its stripe, as at the rise to version 8. Many short late runs stay with the span too. One request must need over 64 MiB of those while the anchor is down. We have not reproduced that, and no test shows it.
-
-**Tests.** `TestABackfillLiesWithTheStripesThatItOverlaps`. The second part was checked only on real nodes, where 5 charts of 8 had failed, and then none.
+**Test.** `TestTwoNodesHaveAllOfASpanDuringABackfill`.

@@ -2,7 +2,7 @@ package cluster
 
 //msgp:ignore Extent
 
-// Stripe is a third of a span's finished slices, which in a cluster with cells has holders of its own. Zero is none.
+// Stripe is a third of a span's finished slices, which in a cluster with cells has its third copy in a cell of its own. Zero is none.
 type Stripe uint8
 
 // Stripes is how many a span has: one for each of its own holders.
@@ -21,11 +21,6 @@ type Extent struct {
 	FirstSeries, LastSeries uint32
 }
 
-// Meets reports whether two slices' runs may overlap.
-func (e Extent) Meets(other Extent) bool {
-	return e.First <= other.Last && other.First <= e.Last && e.FirstSeries <= other.LastSeries && other.FirstSeries <= e.LastSeries
-}
-
 // StripeAt returns the stripe of a file that is listed under a window. Changing this function would move many files.
 //
 // Two slices of one span that share a series never have different stripes. One that will soon be merged again has none:
@@ -34,18 +29,13 @@ func (r *FileRef) StripeAt(window int64, e Extent, sliceNanos int64) Stripe {
 	if r.ID.Kind() != SliceFile || r.Stage != Finished || uint64(e.Last-e.First) <= uint64(sliceNanos/3) {
 		return 0
 	}
-	return r.SpanAt(window).StripeOf(e.FirstSeries, e.LastSeries)
-}
-
-// StripeOf returns the stripe that a range of series has in the span, or zero if they have several.
-func (s Span) StripeOf(first, last uint32) Stripe {
-	length := max(s.Length, SpanStep)
-	turn := SpanAround(s.First, length).First / length
+	length := max(r.Windows(), SpanStep)
+	turn := SpanAround(window, length).First / length
 	if length < LeastSparseSpan {
-		if first/StripeSeries != last/StripeSeries {
+		if e.FirstSeries/StripeSeries != e.LastSeries/StripeSeries {
 			return 0
 		}
-		turn += int64(first / StripeSeries)
+		turn += int64(e.FirstSeries / StripeSeries)
 	}
 	return 1 + Stripe((turn%Stripes+Stripes)%Stripes)
 }

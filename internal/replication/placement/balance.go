@@ -98,7 +98,7 @@ func (s *weighed) places() (places []place) {
 	return places
 }
 
-// sized is all that one node has of a span. It moves as one, so each stripe keeps its anchor.
+// sized is all that one node has of a span. It moves as one, so each stripe keeps its anchors.
 type sized struct {
 	*weighed
 	node  cluster.NodeID
@@ -190,9 +190,7 @@ func (b *balancer) even() {
 		if b.load[from] <= evenEnough*b.mean {
 			return
 		}
-		if s, to := b.bestMove(from, order); to != 0 {
-			b.move(s, to)
-		} else {
+		if s, to := b.bestMove(from, order); to == 0 || !b.move(s, to) {
 			stuck[from] = true
 		}
 	}
@@ -250,7 +248,8 @@ func (b *balancer) takers(s sized, order []cluster.NodeID) (takers []cluster.Nod
 }
 
 // move also fixes the holders of any stripe whose stand-ins would follow, so that no other node's load changes.
-func (b *balancer) move(s sized, to cluster.NodeID) {
+// It does nothing, and reports false, if the span would then get other anchors.
+func (b *balancer) move(s sized, to cluster.NodeID) bool {
 	before, places := b.parts(s.weighed), s.places()
 	wanted := make([][]cluster.NodeID, len(places))
 	for i, at := range places {
@@ -259,30 +258,46 @@ func (b *balancer) move(s sized, to cluster.NodeID) {
 			wanted[i][k] = to
 		}
 	}
+	former := b.exceptionsOf(s.weighed)
 	for i, at := range places {
-		if !slices.Equal(b.byRule(at), wanted[i]) {
+		if len(except(wanted[i], b.byRule(at))) > 0 {
 			b.exceptions[at] = wanted[i]
+		}
+		if len(except(wanted[i], b.byRule(at))) > 0 {
+			b.dropExceptions(s.weighed)
+			maps.Copy(b.exceptions, former)
+			return false
 		}
 	}
 	b.shift(before, b.parts(s.weighed))
+	return true
+}
+
+func (b *balancer) exceptionsOf(s *weighed) map[place][]cluster.NodeID {
+	exceptions := map[place][]cluster.NodeID{}
+	for _, at := range s.places() {
+		if holders, ok := b.exceptions[at]; ok {
+			exceptions[at] = holders
+		}
+	}
+	return exceptions
+}
+
+func (b *balancer) dropExceptions(s *weighed) {
+	for _, at := range s.places() {
+		delete(b.exceptions, at)
+	}
 }
 
 // recall ends the exceptions that the disks no longer need, so that their files return to their cells.
 func (b *balancer) recall() {
 	for _, s := range b.spans {
-		exceptions := map[place][]cluster.NodeID{}
-		for _, at := range s.places() {
-			if holders, ok := b.exceptions[at]; ok {
-				exceptions[at] = holders
-			}
-		}
+		exceptions := b.exceptionsOf(s)
 		if len(exceptions) == 0 {
 			continue
 		}
 		now := b.parts(s)
-		for at := range exceptions {
-			delete(b.exceptions, at)
-		}
+		b.dropExceptions(s)
 		usual := b.parts(s)
 		if slices.ContainsFunc(usual, func(part sized) bool {
 			gain := part.bytes - bytesOn(now, part.node)

@@ -1,47 +1,30 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// A burst on one farm would queue on the three holders of a span. So each stripe of the span keeps only one copy there,
-// its anchor, and has the other two in the next two cells:
+// A burst on one farm would queue on the three holders of a span. So only two of them, its anchors, have all of it. The
+// third copy of each stripe lies in another cell:
 //
 //	           own cell   next cell   the one after
-//	stripe 1   A . .      . B .       . . C           A, B and C are the failure domains
-//	stripe 2   . B .      . . C       A . .
-//	stripe 3   . . C      A . .       . B .
+//	stripe 1   A B C      . . .       . . .           A, B and C are the failure domains
+//	stripe 2   A B .      . . C       . . .
+//	stripe 3   A B .      . . .       . . C
 //
-// The anchor also has the span's other slices, so runs that overlap can still be merged on one node. The spans before and
-// after lie on the other halves of those cells. With only two cells, the third copy stays in the span's own.
+// A formula may take any of a span's series, and runs that overlap are merged on one node. Both need a node with all
+// the slices, also while one is down. The spans before and after lie on the other halves of those cells, and the
+// domains take turns. With only two cells, the third stripe stays in the span's own.
 
-// orders are all in which a trio's nodes can take the stripes.
-var orders = [...][cluster.Stripes]int{{1, 2, 0}, {2, 0, 1}, {0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {2, 1, 0}}
-
-// HasStripes reports whether the slices of a group's window may lie by their stripes.
-func (l *Layout) HasStripes(group cluster.GroupID, window int64) bool {
-	return l.Holders.isStriped(place{group: group, window: l.Holders.Pivot(window)})
-}
-
-// StripeOf returns the stripe by which a file lies, or zero if it lies with its span. A slice that is not yet due in its
-// stripe stays there if it was made there, which is for the sake of the runs that it overlaps.
+// StripeOf returns the stripe by which a file lies, or zero if it lies with its span.
 func (l *Layout) StripeOf(ref *cluster.FileRef, window int64, e cluster.Extent) cluster.Stripe {
-	if !l.HasStripes(ref.ID.Group, window) || ref.ID.Kind() != cluster.SliceFile {
+	if !l.Holders.isStriped(place{group: ref.ID.Group, window: l.Holders.Pivot(window)}) {
 		return 0
 	}
-	stripe := ref.SpanAt(window).StripeOf(e.FirstSeries, e.LastSeries)
-	if stripe == 0 || ref.StripeAt(window, e, l.SliceNanos) != 0 {
-		return stripe
-	}
-	strangers := func(to cluster.Stripe) int {
-		return len(except(ref.Holders, l.Holders.byRule(place{ref.ID.Group, window, to})))
-	}
-	if toSpan := strangers(0); toSpan > 0 && strangers(stripe) < toSpan {
-		return stripe
-	}
-	return 0
+	return ref.StripeAt(window, e, l.SliceNanos)
 }
 
 // OfStripe is Of for the files of one stripe.
@@ -74,51 +57,44 @@ func (h *Holders) reach(group cluster.GroupID, side uint64) (halves [cluster.Cop
 	return halves
 }
 
-// deal gives each stripe one node of each half, so that as many as can span the domains.
-func (h *Holders) deal(halves [cluster.Copies][]cluster.NodeID) (best [cluster.Stripes][cluster.Copies]cluster.NodeID) {
-	most := -1
-	for _, second := range orders {
-		for _, third := range orders {
-			var dealt [cluster.Stripes][cluster.Copies]cluster.NodeID
-			sound := 0
-			for s := range dealt {
-				dealt[s] = [...]cluster.NodeID{halves[0][s], halves[1][second[s]], halves[2][third[s]]}
-				if dealt[s][0] != dealt[s][2] && h.enough(dealt[s][:]) {
-					sound++
-				}
-			}
-			if sound == len(dealt) {
-				return dealt
-			}
-			if sound > most {
-				best, most = dealt, sound
-			}
-		}
-	}
-	return best
+// inTurn orders a half of a cell, beginning with the node that has the third copies of a window.
+func (h *Holders) inTurn(half []cluster.NodeID, window int64) []cluster.NodeID {
+	sorted := slices.SortedFunc(slices.Values(half), func(m, n cluster.NodeID) int {
+		return cmp.Or(cmp.Compare(h.domain[m], h.domain[n]), cmp.Compare(m, n))
+	})
+	const lasts = 2 * cluster.SpanStep // a span on each side, so that the disks are even after each turn
+	turn := uint64(cluster.SpanAround(window, lasts).First/lasts) % uint64(len(sorted))
+	return slices.Concat(sorted[turn:], sorted[:turn])
 }
 
-// inStripe returns the holders of a stripe, of which one is a holder of its span.
+// third returns which of a span's holders is no anchor. A node that has taken another's place has taken its part too.
+func (h *Holders) third(span place, own, usual []cluster.NodeID) cluster.NodeID {
+	third := h.inTurn(usual, span.window)[0]
+	if exception := h.exceptions[span]; len(exception) == len(usual) && !slices.Contains(exception, third) {
+		if excepted := exception[slices.Index(usual, third)]; !slices.Contains(usual, excepted) {
+			third, usual = excepted, exception
+		}
+	}
+	if slices.Contains(own, third) {
+		return third
+	}
+	others := slices.Concat(except(own, usual), own)
+	return others[max(0, slices.IndexFunc(others, func(n cluster.NodeID) bool { return h.domain[n] == h.domain[third] }))]
+}
+
+// inStripe returns the holders of a stripe.
 func (h *Holders) inStripe(at place) []cluster.NodeID {
-	halves := h.reach(at.group, sideInCell(at))
-	dealt := h.deal(halves)[at.stripe-1]
-	own, wanted := h.inCell(place{group: at.group, window: at.window}), except(dealt[:], h.exceptedBeside(at))
-	switch exception, ok := h.exceptions[at]; {
-	case h.onReturn != nil:
-		wanted = h.onReturn.byRule(at)
-	case ok:
-		wanted = exception
-	case len(wanted) < len(dealt): // that copy stays with the span
-		wanted = append(except(wanted, halves[0]), own...)
+	span := place{group: at.group, window: at.window}
+	own, halves := h.inCell(span), h.reach(at.group, sideInCell(at))
+	if len(own) < cluster.Copies {
+		return own
 	}
-	kept := h.take(nil, wanted)
-	if len(own) > 0 && len(except(kept, own)) == len(kept) {
-		// The anchor is lost or has given the span away. The node that has taken its place there does so here too.
-		others, anchors := except(kept, halves[0]), slices.Concat(except(own, halves[0]), own)
-		fitting := max(0, slices.IndexFunc(anchors, func(n cluster.NodeID) bool { return h.fits(others, n) }))
-		wanted = slices.Concat(anchors[fitting:fitting+1], others)
+	third := h.third(span, own, halves[0])
+	far := except(h.inTurn(halves[at.stripe-1], at.window), slices.Concat(own, halves[0], h.exceptedBeside(at)))
+	if h.onReturn != nil {
+		far = h.onReturn.byRule(at)
 	}
-	return h.withStandIns(at, wanted)
+	return h.take(without(own, third), slices.Concat(h.exceptions[at], far, []cluster.NodeID{third}))
 }
 
 // exceptedBeside returns the nodes to which exceptions give the spans before and after a place.

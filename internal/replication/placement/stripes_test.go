@@ -25,15 +25,17 @@ func distinct(sets ...[]cluster.NodeID) []cluster.NodeID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(sets...))))
 }
 
-// checkStripes fails unless each stripe spans the domains and has an anchor. If apart, no node may have any of two spans in a row.
+// checkStripes fails unless each stripe spans the domains and all share two nodes. If apart, no node may have any of two spans in a row.
 func checkStripes(t *testing.T, top *cluster.Topology, apart bool) {
 	t.Helper()
 	h := NewHolders(top)
 	for _, g := range top.GroupIDs()[1:] {
 		for w := -2 * h.together; w < 4*h.together; w += h.together {
 			sets := setsOf(h, g, w)
+			anchors := sets[0]
 			for _, holders := range sets {
-				if checkCopies(t, top, holders); len(common(holders, sets[0])) == 0 {
+				checkCopies(t, top, holders)
+				if anchors = common(anchors, holders); len(anchors) < 2 {
 					t.Fatalf("group %d has window %d on %v", g, w, sets)
 				}
 			}
@@ -46,7 +48,7 @@ func checkStripes(t *testing.T, top *cluster.Topology, apart bool) {
 
 func TestTwoSpansOfAGroupLieOnThreeCells(t *testing.T) {
 	for _, c := range []struct{ nodes, domains, reach int }{
-		{12, 3, 12}, {15, 3, 12}, {18, 3, 18}, {18, 1, 18}, {18, 2, 18}, {18, 18, 18}, {21, 3, 18}, {24, 4, 18}, {96, 3, 18}, {100, 7, 18}, {120, 3, 18},
+		{12, 3, 8}, {15, 3, 8}, {18, 3, 10}, {18, 1, 10}, {18, 2, 10}, {18, 18, 10}, {21, 3, 10}, {24, 4, 10}, {96, 3, 10}, {100, 7, 10}, {120, 3, 10},
 	} {
 		top := placedLayout(c.nodes, c.domains)
 		checkStripes(t, top, true)
@@ -61,7 +63,7 @@ func TestTwoSpansOfAGroupLieOnThreeCells(t *testing.T) {
 			}
 		}
 		for n, share := range copies {
-			if c.nodes%6 == 0 && share > 1.001 || share > 1.3 {
+			if even := c.nodes%6 == 0; even && c.domains != 4 && share > 1.001 || even && share > tooFull || share > 1.3 { // of four domains, a trio lacks one
 				t.Fatalf("%+v: node %d has %.2f times the mean", c, n, share)
 			}
 		}
@@ -190,9 +192,9 @@ func TestASpanThatConfinedASeriesHasNoStripes(t *testing.T) {
 func TestNoStripeLiesWhereAnExceptionHasPutTheNextSpan(t *testing.T) {
 	top := placedLayout(18, 3).Next()
 	h := NewHolders(top)
-	for _, stripe := range setsOf(h, 0, 0)[1:] {
-		next := h.Of(0, cluster.SpanStep)
-		next[slices.IndexFunc(next, func(n cluster.NodeID) bool { return h.domain[n] == h.domain[stripe[1]] })] = stripe[1]
+	for _, stripe := range setsOf(h, 0, 0)[2:] {
+		next, far := h.Of(0, cluster.SpanStep), except(stripe, h.Of(0, 0))[0]
+		next[slices.IndexFunc(next, func(n cluster.NodeID) bool { return h.domain[n] == h.domain[far] })] = far
 		top.Exceptions = []cluster.Exception{{Window: h.Pivot(cluster.SpanStep), Holders: next}}
 		checkStripes(t, top, true)
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/home"
-	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // A dense farm's windows are hours, and its slices are full with about 64 series.
@@ -97,41 +96,44 @@ func (r *rig) burstOn(farm, windows int, rate float64) (boards *stream, busiest 
 	return boards, float64(most) * float64(len(r.cores)) / float64(sum)
 }
 
-// The farm's cell answers about 55 such boards a second, and the cluster 170.
+// The farm's cell answers about 55 such boards a second, with 3.3 times the mean on its busiest node. Ten nodes answer 95.
 func TestABurstOnOneFarmsHistoryIsSharedByThreeCells(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateDenseFarms(seed, cluster.NewestVersion, func(r *rig, farm int) {
-			r.burstOn(farm, denseWindows, 50) // a slice's first charts cost more, and would fill all 18 nodes
-			boards, busiest := r.burstOn(farm, denseWindows, 110)
-			if len(boards.refused) > 0 || busiest > 2 {
+			r.burstOn(farm, denseWindows, 50) // a slice's first charts cost more, and would fill those nodes
+			boards, busiest := r.burstOn(farm, denseWindows, 85)
+			if len(boards.refused) > 0 || busiest > 2.5 {
 				r.World.Failf("%d boards were refused, and a node had %.2f times the mean of the work", len(boards.refused), busiest)
 			}
 		})
 	})
 }
 
-// If they shared only an anchor, its loss would leave a query more to copy than its budget allows.
-func TestABackfillLiesWithTheStripesThatItOverlaps(t *testing.T) {
+// A formula copies an input that lies apart from the other, and so does a chart with a run that overlaps another. With
+// fewer than two nodes that have all slices, a healthy cluster or one that has lost a node would pass a query's budget.
+func TestTwoNodesHaveAllOfASpanDuringABackfill(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulateDenseFarms(seed, cluster.NewestVersion, func(r *rig, farm int) {
 			group := r.topology.Homes().Of(series.NewDevice(map[string]string{"farm": fmt.Sprint(farm)}))
-			replica, most := r.running[r.Machines[r.topology.Groups[group].Replicas[0]-1].Process], 0
+			replica, striped := r.running[r.Machines[r.topology.Groups[group].Replicas[0]-1].Process], false
 			check := func() {
 				list, _ := replica.Home.LocalFiles(group, math.MaxUint64)
-				live, overlaps := slices.DeleteFunc(list.Files, func(f state.FileInfo) bool { return !f.Live }), 0
-				for i, a := range live {
-					for _, b := range live[:i] {
-						if !a.Extent.Meets(b.Extent) {
-							continue
-						}
-						if overlaps++; !slices.Equal(slices.Sorted(slices.Values(a.Ref.Holders)), slices.Sorted(slices.Values(b.Ref.Holders))) {
-							r.World.Failf("%v on %v overlaps %v on %v", a.Ref.ID, a.Ref.Holders, b.Ref.ID, b.Ref.Holders)
-						}
+				anchors := map[cluster.Span][]cluster.NodeID{}
+				for _, f := range list.Files {
+					if !f.Live || f.Ref.ID.Kind() != cluster.SliceFile {
+						continue
+					}
+					span := cluster.SpanAround(f.Window, cluster.SpanStep)
+					if anchors[span] == nil {
+						anchors[span] = slices.Clone(f.Ref.Holders)
+					}
+					anchors[span] = slices.DeleteFunc(anchors[span], func(n cluster.NodeID) bool { return !slices.Contains(f.Ref.Holders, n) })
+					if striped = striped || len(anchors[span]) < cluster.Copies; len(anchors[span]) < 2 {
+						r.World.Failf("with %v on %v, only %v have all of %v", f.Ref.ID, f.Ref.Holders, anchors[span], span)
 					}
 				}
-				most = max(most, overlaps)
 			}
 			for i := range 10 { // enough layers to merge among themselves first
 				r.postDenseFarm(farm, 1, time.Duration(1+i)*time.Second)
@@ -142,8 +144,8 @@ func TestABackfillLiesWithTheStripesThatItOverlaps(t *testing.T) {
 				r.Sleep(100 * time.Millisecond)
 				check()
 			}
-			if most == 0 {
-				r.World.Failf("no slices overlapped")
+			if !striped {
+				r.World.Failf("no slice lay by its stripe")
 			}
 		})
 	})

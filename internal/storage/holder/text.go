@@ -21,7 +21,7 @@ const (
 // AddText is Add, or AddApart, for a series of text.
 func (w *Writer) AddText(ctx context.Context, span cluster.Span, apart bool, series uint32, t []int64, all []string) error {
 	for from := 0; from < len(t) && ctx.Err() == nil; from += textStepPoints {
-		d, err := w.draftFor(ctx, shelf{span: span, apart: apart}, series)
+		d, err := w.draftFor(ctx, shelf{span, apart}, series)
 		if err != nil {
 			return err
 		}

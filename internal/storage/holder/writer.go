@@ -36,13 +36,12 @@ type Job struct {
 	FirstSeq  uint32
 	Use       space.Use
 	Holders   func(cluster.Span) []cluster.NodeID
-	InStripe  func(cluster.Span, cluster.Stripe) []cluster.NodeID // the holders for AddStriped
-	Copies    int                                                 // durable before a file counts as built
-	MaxPoints int                                                 // in a file, as a manifest.Weight
-	Sift      bool                                                // whether long runs get tiers, which takes several times as long
-	Cores     int                                                 // that may build tiers at once, if more than one
-	Format    int                                                 // of the slices: slice.Version4, slice.Version5, or else slice.Version
-	Own       bool                                                // the files are stored here alone, as each holder makes its own
+	Copies    int  // durable before a file counts as built
+	MaxPoints int  // in a file, as a manifest.Weight
+	Sift      bool // whether long runs get tiers, which takes several times as long
+	Cores     int  // that may build tiers at once, if more than one
+	Format    int  // of the slices: slice.Version4, slice.Version5, or else slice.Version
+	Own       bool // the files are stored here alone, as each holder makes its own
 }
 
 // Writer builds the files of one job and stores them on their holders.
@@ -60,7 +59,6 @@ type Writer struct {
 type shelf struct {
 	span  cluster.Span
 	apart bool
-	block uint32 // one more than the number of its series' block, if it lies by their stripe
 }
 
 // draft is a file in the making. A job may have thousands of a few points each, and a slice.Builder takes
@@ -142,17 +140,12 @@ func (s *Store) NewWriter(job Job) *Writer {
 // Add appends points of one series that lie in one span. Within a span, series never fall from call to
 // call, and times rise within a series.
 func (w *Writer) Add(ctx context.Context, span cluster.Span, series uint32, t []int64, v []float64) error {
-	return w.add(ctx, shelf{span: span}, series, t, v)
+	return w.add(ctx, shelf{span, false}, series, t, v)
 }
 
 // AddApart is Add for points that must not share a file with those given to Add.
 func (w *Writer) AddApart(ctx context.Context, span cluster.Span, series uint32, t []int64, v []float64) error {
-	return w.add(ctx, shelf{span: span, apart: true}, series, t, v)
-}
-
-// AddStriped is Add for points that are to lie by the stripe of their series. Each block of series gets files of its own.
-func (w *Writer) AddStriped(ctx context.Context, span cluster.Span, series uint32, t []int64, v []float64) error {
-	return w.add(ctx, shelf{span: span, block: 1 + series/cluster.StripeSeries}, series, t, v)
+	return w.add(ctx, shelf{span, true}, series, t, v)
 }
 
 func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v []float64) error {
@@ -183,7 +176,7 @@ func (s stepping) Err() error { return s.writer.step(s.Context) }
 
 // Copy is Add for all of a series' points, which are a run in the job's format. It keeps the run's tier, and checks nothing.
 func (w *Writer) Copy(ctx context.Context, span cluster.Span, series uint32, run *slice.Run) error {
-	d, err := w.draftFor(ctx, shelf{span: span}, series)
+	d, err := w.draftFor(ctx, shelf{span, false}, series)
 	if err != nil {
 		return err
 	}
@@ -219,9 +212,6 @@ func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft,
 		id := cluster.FileID{Group: w.job.Group, Job: w.job.Index, Seq: w.seq}
 		w.seq++
 		ref := cluster.FileRef{ID: id, Holders: w.job.Holders(to.span), Span: to.span.Stored()}
-		if to.block != 0 {
-			ref.Holders = w.job.InStripe(to.span, to.span.StripeOf(series, series))
-		}
 		if w.job.Format >= slice.Version4 {
 			ref.Format = uint8(w.job.Format)
 		}

@@ -117,11 +117,8 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
 		Format:  r.svc.sliceFormat(),
 		Holders: func(span cluster.Span) []cluster.NodeID { return r.holdersFor(job, span) },
-		InStripe: func(span cluster.Span, stripe cluster.Stripe) []cluster.NodeID {
-			return r.stripeHoldersFor(job, span, stripe)
-		},
 	})
-	spans, stripes := r.state.NewSpanFinder(l.SliceNanos), stripeFinder{r, l, map[cluster.Span]*stripedSpan{}}
+	spans := r.state.NewSpanFinder(l.SliceNanos)
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {
 			window, n := state.FirstWindow(t, l.SliceNanos)
@@ -131,8 +128,6 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 			switch n = cmp.Or(before, n); {
 			case col.Strings != nil:
 				err = w.AddText(ctx, span, before == 0, col.Series, t[:n], col.Strings[len(col.T)-len(t):])
-			case before > 0 && stripes.joins(span, col.Series, t[:n]):
-				err = w.AddStriped(ctx, span, col.Series, t[:n], v[:n])
 			case before > 0:
 				err = w.Add(ctx, span, col.Series, t[:n], v[:n])
 			default:

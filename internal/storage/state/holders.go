@@ -14,15 +14,3 @@ func (s *State) HoldersOf(span cluster.Span) (holders []cluster.NodeID) {
 	}
 	return holders
 }
-
-// SlicesOnNodes returns the live slices of exactly that span, less those that are offloaded.
-func (s *State) SlicesOnNodes(span cluster.Span) (infos []FileInfo) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, f := range s.manifest.slicesIn(span) {
-		if f.live() && !f.ref.Offloaded() {
-			infos = append(infos, f.info())
-		}
-	}
-	return infos
-}

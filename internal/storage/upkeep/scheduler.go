@@ -210,8 +210,7 @@ func (s *Scheduler) run(ctx context.Context, t *task, unhurried bool) error {
 		if unhurried && s.idle() && !s.loading() {
 			m.Cores = s.Cores / 2 // the others are for live writes
 		}
-		l := s.Layout()
-		striped = append(striped, byStripe(l, m, t.files, stripedIn(l, s.state, s.group, m.Into()), int64(s.FilePoints))...)
+		striped = append(striped, byStripe(s.Layout(), m, t.files, int64(s.FilePoints))...)
 	}
 	return s.merge(ctx, striped, pointsOf(t.files))
 }

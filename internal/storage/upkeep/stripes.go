@@ -6,7 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/placement"
-	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // leastStripedShare is the least part of a full file that is cut off to lie by its stripe. Each file costs memory and opening.
@@ -18,35 +17,9 @@ type Merge struct {
 	Stripe cluster.Stripe // that its files are expected to have, so that they need not move once they are made
 }
 
-// Striped is the slices of one span that lie by their stripes.
-//
-// Many points that overlap one of those must join it there. If they lay with the span, only the anchor would have both
-// runs, and after its loss a query could not afford to copy them.
-type Striped []cluster.Extent
-
-// stripedIn returns those of a group's span.
-func stripedIn(l *placement.Layout, st *state.State, group cluster.GroupID, span cluster.Span) (striped Striped) {
-	if !l.HasStripes(group, span.Pivot()) {
-		return nil
-	}
-	for _, f := range st.SlicesOnNodes(span) {
-		if l.StripeOf(f.Ref, f.Window, f.Extent) != 0 {
-			striped = append(striped, f.Extent)
-		}
-	}
-	return striped
-}
-
-// Meet reports whether any of them may overlap some points.
-func (s Striped) Meet(points cluster.Extent) bool { return slices.ContainsFunc(s, points.Meets) }
-
 // byStripe divides a merge of some files into one for each stripe. Each point of its inputs is in exactly one.
-// present are the striped slices of the span that it makes files in.
-func byStripe(l *placement.Layout, m *manifest.Merge, files []*file, present Striped, filePoints int64) []Merge {
-	if !l.HasStripes(m.Group, m.Window) {
-		return []Merge{{Merge: m}}
-	}
-	stripeOf := expectedStripes(l, m, files, present, filePoints)
+func byStripe(l *placement.Layout, m *manifest.Merge, files []*file, filePoints int64) []Merge {
+	stripeOf := expectedStripes(l, m, files, filePoints)
 	var series [1 + cluster.Stripes][]manifest.MergeSeries
 	cuts, stripe := slices.Clone(m.Cuts), cluster.Stripe(0)
 	for i, of := range m.Series {
@@ -75,25 +48,22 @@ func byStripe(l *placement.Layout, m *manifest.Merge, files []*file, present Str
 }
 
 // expectedStripes returns the stripe that a merge should give the block which begins at a series.
-func expectedStripes(l *placement.Layout, m *manifest.Merge, files []*file, present Striped, filePoints int64) func(first uint32) cluster.Stripe {
-	ref, extent := &cluster.FileRef{ID: cluster.FileID{Group: m.Group}, Stage: cluster.LacksTiers, Span: m.Span}, files[0].Extent
-	if m.Sift {
-		ref.Stage = cluster.Finished
-	}
+func expectedStripes(l *placement.Layout, m *manifest.Merge, files []*file, filePoints int64) func(first uint32) cluster.Stripe {
+	ref, extent := &cluster.FileRef{ID: cluster.FileID{Group: m.Group}, Stage: cluster.Finished, Span: m.Span}, files[0].Extent
 	for _, f := range files {
 		extent.First, extent.Last = min(extent.First, f.Extent.First), max(extent.Last, f.Extent.Last)
 	}
+	if !m.Sift || l.StripeOf(ref, m.Window, cluster.Extent{First: extent.First, Last: extent.Last}) == 0 {
+		return func(uint32) cluster.Stripe { return 0 }
+	}
 	lowest, highest := seriesOf(files)
-	uncut := m.Into().StripeOf(lowest, highest) != 0
+	uncut := m.Into().Length >= cluster.LeastSparseSpan || lowest/cluster.StripeSeries == highest/cluster.StripeSeries
 	return func(first uint32) cluster.Stripe {
 		extent.FirstSeries, extent.LastSeries = first, first+cluster.StripeSeries-1
-		b := (block{files: files}).part(extent.FirstSeries, extent.LastSeries)
-		large := uncut || b.share(b.files) >= filePoints/leastStripedShare
-		due := ref.StripeAt(m.Window, extent, l.SliceNanos) != 0 || present.Meet(extent)
-		if large && due || slices.ContainsFunc(b.files, func(f *file) bool { return f.Span() == m.Into() && l.StripeOf(f.Ref, f.Window, f.Extent) != 0 }) {
-			return m.Into().StripeOf(first, first)
+		if b := (block{files: files}).part(extent.FirstSeries, extent.LastSeries); !uncut && b.share(b.files) < filePoints/leastStripedShare {
+			return 0
 		}
-		return 0
+		return l.StripeOf(ref, m.Window, extent)
 	}
 }
 

@@ -58,7 +58,7 @@ func TestTheMergesOfStripesTakeEachRunOnceAndReplaceAllInputs(t *testing.T) {
 		m, files := someMerge(rand.New(rand.NewPCG(seed, 1)), filePoints)
 		want, replaced := runsOf(m), map[cluster.FileID]bool{}
 		var parts []*manifest.Merge
-		for _, part := range byStripe(l, m, files, nil, filePoints) {
+		for _, part := range byStripe(l, m, files, filePoints) {
 			parts = append(parts, part.Merge)
 			for _, input := range part.Inputs {
 				replaced[input.ID] = true
