@@ -39,6 +39,8 @@ type Scope struct {
 	Timeout    time.Duration // how long the cluster may try to reach the data; 0 for its default
 	Type       Type          // not in a chart
 	Within     string        // if not empty, a selector that every series of the answer must match
+	// PageBytes, if positive, makes a longer answer OverBudget, and so keeps pages small. One that cannot be divided may be longer.
+	PageBytes int
 }
 
 // ChartRequest asks for a chart of each series in a Scope.
@@ -86,6 +88,8 @@ type requestBody struct {
 	Type        Type          `json:"type,omitempty"`
 	Where       string        `json:"where,omitempty"`
 	Fields      []string      `json:"fields,omitempty"`
+
+	pageBytes int
 }
 
 func seriesItems(selectors []string, exact []Series) []any {
@@ -121,7 +125,7 @@ func (r *ChartRequest) body() *requestBody {
 	body := &requestBody{
 		Series: seriesItems(r.Selectors, r.Series),
 		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps), Align: r.Align,
-		Grid: r.Grid, Neighbours: r.Neighbours, Type: r.Type, Within: r.Within,
+		Grid: r.Grid, Neighbours: r.Neighbours, Type: r.Type, Within: r.Within, pageBytes: r.PageBytes,
 	}
 	for _, d := range r.Derived {
 		body.Series = append(body.Series, unlessBadText(d, slices.AppendSeq([]string{d.Name, d.Expr, d.Devices, d.Where}, maps.Values(d.With))...))
@@ -134,7 +138,7 @@ func (r *ChartRequest) body() *requestBody {
 
 func (b *requestBody) call(path, accept string) (*call, error) {
 	body, err := json.Marshal(b)
-	return &call{method: http.MethodPost, path: path, contentType: "application/json", accept: accept, body: body, awaited: true}, err
+	return &call{method: http.MethodPost, path: path, contentType: "application/json", accept: accept, body: body, awaited: true, pageBytes: b.pageBytes}, err
 }
 
 // Gap is the two raw points on either side of a long silence.

@@ -56,12 +56,15 @@ type Config struct {
 	// Transport, if set, replaces the client's own, and CAFile is not used. Unless it is an *http.Transport, requests keep
 	// to URLs, as the client cannot check where its connections lead.
 	Transport http.RoundTripper
+	// Memory, if set, counts each answer while it is read and decoded. If that fails, the request returns its error.
+	Memory Memory
 }
 
 // Client is a connection pool to one cluster. It is safe for concurrent use.
 type Client struct {
 	http       *http.Client
 	token      string
+	memory     Memory
 	silence    silence
 	retryFor   time.Duration
 	renewEvery time.Duration // of an export's snapshot
@@ -89,6 +92,7 @@ func New(cfg Config) (*Client, error) {
 	c := &Client{
 		http:       httpOver(transport),
 		token:      cfg.Token,
+		memory:     cfg.Memory,
 		silence:    silence{most: cmp.Or(max(cfg.Silence, 0), DefaultSilence), fixed: cfg.Silence > 0},
 		retryFor:   cmp.Or(cfg.RetryFor, DefaultRetryFor),
 		renewEvery: defaultRenewEvery,

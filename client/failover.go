@@ -44,6 +44,7 @@ type call struct {
 	streams             bool              // return at the headers, and leave the body in reply.stream
 	discards            bool              // read the body, but keep only its size
 	once                *once             // nil if it does no harm to repeat the call
+	pageBytes           int               // as in a Scope
 }
 
 // reply is one node's answer to a call.
@@ -56,6 +57,10 @@ type reply struct {
 	stream io.ReadCloser
 	cancel context.CancelCauseFunc // ends the stream
 	err    error
+	final  bool // the error is the client's own, and no node would do better
+
+	memory Memory // of which the body has taken
+	taken  int
 }
 
 var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -65,6 +70,10 @@ func (r *reply) release() {
 	if r.body != nil {
 		bodies.Put(r.body)
 		r.body = nil
+	}
+	if r.taken > 0 {
+		r.memory.Give(r.taken)
+		r.taken = 0
 	}
 }
 
@@ -127,6 +136,8 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call) *reply {
 		}
 	case call.discards:
 		r.size, r.err = io.Copy(io.Discard, resp.Body)
+	case c.memory != nil || call.pageBytes > 0:
+		r.readWithin(resp.Body, c.memory, call.pageBytes)
 	default:
 		r.body, _ = bodies.Get().(*bytes.Buffer)
 		r.body.Reset()
@@ -202,7 +213,7 @@ func (c *Client) do(ctx context.Context, call *call) (*reply, error) {
 			if r.stream == nil {
 				r.cancel(nil)
 			}
-			if r.err == nil || ctx.Err() != nil || !f.retries(r) {
+			if r.err == nil || r.final || ctx.Err() != nil || !f.retries(r) {
 				return r, r.err
 			}
 		}
@@ -215,6 +226,9 @@ func (f *flight) onBudget() bool { return f.call.awaited && f.budget != nil }
 func (f *flight) end() {
 	for _, cancel := range f.running {
 		cancel(nil)
+		if f.memory != nil {
+			go func() { (<-f.replies).release() }()
+		}
 	}
 	f.flights.Add(-1)
 	if f.hasTurn {

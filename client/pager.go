@@ -138,12 +138,17 @@ func (p *pager) divide(ctx context.Context, matchers, labels []string, refusal e
 
 // divideTime is for one series, or one group.
 func (p *pager) divideTime(ctx context.Context, matchers []string, start, end int64, refusal error) error {
-	if p.step == 0 {
-		return refusal
+	middle := start
+	if p.step != 0 {
+		middle = (start/2 + end/2) / p.step * p.step
 	}
-	middle := (start/2 + end/2) / p.step * p.step
 	if middle <= start || middle >= end {
-		return refusal
+		if !errors.Is(refusal, errPageTooLong) {
+			return refusal
+		}
+		unbounded := *p
+		unbounded.whole.PageBytes = 0
+		return unbounded.askWithin(ctx, matchers, start, end)
 	}
 	for _, half := range [][2]int64{{start, middle}, {middle, end}} {
 		err := p.askWithin(ctx, matchers, half[0], half[1])

@@ -70,6 +70,7 @@ func (c *Client) AggregatesTogether(ctx context.Context, devices Scope, by []str
 			}
 			page := *req
 			page.Within, page.Start, page.End, page.Snapshot = scope.Within, scope.Start, scope.End, scope.Snapshot
+			page.PageBytes = (scope.PageBytes + len(reqs) - 1) / len(reqs)
 			answer, err := c.Aggregate(ctx, &page)
 			if err != nil {
 				return nil, err

@@ -233,6 +233,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [sql-evaluator](sql-evaluator.md) | How SQL is run and compared with PostgreSQL, and what a row costs |
 | [sql-server](sql-server.md) | A schema by shapes, rows from exports, and what real clients needed |
 | [sql-pushdown](sql-pushdown.md) | What SQL hands to the cluster, and its speed beside DuckDB |
+| [sql-limits](sql-limits.md) | Holding SQL to its memory and its timeout |
 | [page-times-and-drawing](page-times-and-drawing.md) | How the page reads and draws 200 series |
 | [page-on-the-grid](page-on-the-grid.md) | How the page clips the grid's answers and holds still |
 | [registry](registry.md) | Where tokens, boards and the trail are kept, and how a scope applies |

@@ -26,7 +26,7 @@ type sqlCommand struct {
 	Listen  string   `env:"SHARDLINE_SQL_LISTEN" default:"127.0.0.1:5432" placeholder:"HOST:PORT" help:"Address for clients (default: 127.0.0.1:5432)."`
 	TLSCert string   `name:"tls-cert" type:"path" help:"Certificate for them, in PEM. Needed off loopback. It is read again for each connection."`
 	TLSKey  string   `name:"tls-key" type:"path" help:"Its private key."`
-	Memory  byteSize `env:"SHARDLINE_SQL_MEMORY" default:"1GiB" placeholder:"SIZE" help:"What all statements together may hold to sort, group and join (default: 1GiB). The process may take twice that."`
+	Memory  byteSize `env:"SHARDLINE_SQL_MEMORY" default:"1GiB" placeholder:"SIZE" help:"What all statements together may hold (default: 1GiB). The process may take twice that."`
 }
 
 func (*sqlCommand) Help() string {
@@ -76,7 +76,7 @@ func (c *sqlCommand) config() (cfg pgwire.Config, _ error) {
 		return cfg, err
 	}
 	cfg = pgwire.Config{Budget: exec.NewBudget(int64(c.Memory)), Version: buildVersion(), Log: slog.New(slog.NewTextHandler(os.Stderr, nil))}
-	cfg.SignIn = pgwire.SignInTo(cluster, cfg.Budget)
+	cfg.SignIn = pgwire.SignInTo(cluster)
 	if (c.TLSCert == "") != (c.TLSKey == "") {
 		return cfg, errors.New("--tls-cert and --tls-key go together")
 	} else if c.TLSCert != "" {

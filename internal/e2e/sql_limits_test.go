@@ -3,18 +3,24 @@ package e2e
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"os"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/sql/exec"
 	"github.com/shardline/shardline/internal/sql/pushdown"
 	"github.com/shardline/shardline/internal/sql/source"
@@ -46,7 +52,7 @@ func (s *site) leaveCursor(c *client.Client, budget *exec.Budget, text string) {
 
 func TestAPlanGrowsOnlyAsItsStatementDoes(t *testing.T) {
 	t.Parallel()
-	const steps = 12
+	const steps = 16
 	text := "WITH s0 AS (SELECT power AS p FROM scada)"
 	for i := range steps {
 		text += fmt.Sprintf(", s%d AS (SELECT CASE WHEN p > %[2]d THEN %[2]d ELSE p END AS p FROM s%[3]d)", i+1, 3000-i, i)
@@ -59,39 +65,82 @@ func TestAPlanGrowsOnlyAsItsStatementDoes(t *testing.T) {
 		}
 		return nil
 	})
-	var broken error
 	if reads > 10*steps {
-		broken = fmt.Errorf("the plan of %d steps reads a column in %d places", steps, reads)
+		t.Errorf("the plan of %d steps reads a column in %d places", steps, reads)
 	}
-	knownbug.Expect(t, "sql_holds_uncounted_memory", broken, `the plan of 12 steps reads a column in 4\d{3} places`)
 }
 
 func TestARankingCountsTowardsSQLsMemory(t *testing.T) {
 	t.Parallel()
-	s, budget := newSite(t, 1), exec.NewBudget(4<<20)
+	s := newSite(t, 1)
 	s.write("scada,turbine=T1 power=1500 1")
-	plan := planOf(t.Context(), s.snapshotBy(s.client, budget), budget, `SELECT max(length(a)) FROM scada
-		JOIN (SELECT 'T1' AS t, repeat('x', 20000) || g AS a FROM generate_series(1, 1000) g LIMIT 1000) top ON turbine = t`)
-	held := 0
-	tree.Rewrite(plan, func(n tree.Node) tree.Node {
-		for _, e := range tree.Exprs(n) {
-			if c, ok := e.(*tree.Const); ok {
-				held += c.Value.Bytes()
+	snapshot, _ := s.openSource("", 0)
+	const ranked = `SELECT max(length(a)) FROM scada
+		JOIN (SELECT 'T' || g AS t, repeat('x', 20000) || g AS a FROM generate_series(1, 1000) g LIMIT 1000) top ON turbine = t`
+	for memory, want := range map[int64]value.Code{4 << 20: value.OutOfMemory, 64 << 20: ""} {
+		if got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: ranked, Memory: memory}, pushing); got.Code() != want {
+			t.Errorf("with %d bytes it gave %v, %v", memory, got.Rows, got.Err)
+		}
+	}
+}
+
+var (
+	greedySeed   = flag.Uint64("sql-greedy-seed", 1, "for the statements that want too much memory or time")
+	greedyCount  = flag.Int("sql-greedy", 30, "how many of those to make at random")
+	peakResident = regexp.MustCompile(`VmHWM:\s*(\d+) kB`)
+)
+
+// outlast runs statements that may be refused, but must end and leave the connection open. It calls after with the name of each.
+func (a *analyst) outlast(timeout string, statements map[string]string, after func(name string)) {
+	for _, name := range slices.Sorted(maps.Keys(statements)) {
+		ctx, cancel := context.WithTimeout(a.t.Context(), time.Minute) // far more than a busy host adds
+		began := time.Now()
+		err := a.conn.Exec(ctx, "SET statement_timeout = '"+timeout+"'; "+statements[name]).Close()
+		cancel()
+		refusal, refused := errors.AsType[*pgconn.PgError](err)
+		if err != nil && (!refused || refusal.Severity != "ERROR" || refusal.Code[:2] == "XX" || refusal.Code[:2] == "42") {
+			a.t.Fatalf("%s: %.300v", name, err)
+		}
+		a.t.Logf("%.60s: %v: %.70v", name, time.Since(began).Round(time.Millisecond), err)
+		after(name)
+	}
+}
+
+func TestNoStatementTakesSQLPastItsMemory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	table := s.storeMeasurement("scada", 1, 300)
+	address, pid := s.startSQLProcess("--memory", "32MiB")
+	checkPeak := func(name string) {
+		const promised, program = 2*32 + 128, 64
+		if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)); err == nil { // only Linux tells
+			if peak := must(strconv.Atoi(string(peakResident.FindSubmatch(status)[1]))) >> 10; peak > promised+program {
+				t.Fatalf("%s took the process to %d MiB", name, peak)
 			}
 		}
-		return nil
-	})
-	var broken error
-	if held > 4<<20 {
-		broken = fmt.Errorf("the plan holds %d MB, of which %d bytes are counted", held/1e6, budget.Used())
 	}
-	knownbug.Expect(t, "sql_holds_uncounted_memory", broken, `the plan holds 20 MB, of which 0 bytes are counted`)
+	random := map[string]string{}
+	for g := sqltest.NewGenerator(*greedySeed, table); len(random) < *greedyCount; {
+		text := g.Greedy().Text
+		random[text] = text
+	}
+	a := s.signIn(address, "_none", "")
+	a.outlast("20s", sqltest.LargeStatements(), checkPeak)
+	a.outlast("300ms", random, checkPeak)
+	a.want("RESET statement_timeout; SELECT count(array_length(a, 1)) FROM (SELECT array_agg(g) a FROM generate_series(1, 200000) g) q", "1") // so nothing is kept
+}
+
+func TestNoStatementOutlastsItsTimeout(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.storeMeasurement("scada", 1, 300)
+	s.signIn(s.startSQL(), "_none", "").outlast("300ms", sqltest.SlowStatements(), func(string) {})
 }
 
 // answerWatch is a transport that follows the answers to one path.
 type answerWatch struct {
-	path        string
-	open, bytes atomic.Int64
+	path                 string
+	answers, open, bytes atomic.Int64
 }
 
 type watchedBody struct {
@@ -103,6 +152,7 @@ type watchedBody struct {
 func (w *answerWatch) RoundTrip(r *http.Request) (*http.Response, error) {
 	resp, err := http.DefaultTransport.RoundTrip(r)
 	if err == nil && r.URL.Path == w.path {
+		w.answers.Add(1)
 		w.open.Add(1)
 		resp.Body = &watchedBody{ReadCloser: resp.Body, watch: w}
 	}
@@ -137,12 +187,53 @@ func TestAPageOfGroupsCountsTowardsSQLsMemory(t *testing.T) {
 	budget := exec.NewBudget(256 << 20)
 	s.leaveCursor(c, budget, `SELECT date_bin('1 s', time, '1970-01-01'), avg(power), min(power), max(power) FROM scada
 		WHERE time >= '1970-01-01' AND time < '1970-01-02' GROUP BY 1`)
-	var broken error
-	if watch.bytes.Load() > 4*budget.Used() {
-		broken = fmt.Errorf("a cursor has taken in %d bytes, of which %d are counted", watch.bytes.Load(), budget.Used())
+	if 4*budget.Used() < watch.bytes.Load() {
+		t.Errorf("a cursor has taken in %d bytes, of which %d are counted", watch.bytes.Load(), budget.Used())
 	}
-	knownbug.Expect(t, "sql_holds_uncounted_memory", broken, `a cursor has taken in \d{7} bytes, of which \d{1,6} are counted`)
 }
+
+func TestSmallPagesChangeNoAnswer(t *testing.T) {
+	t.Parallel()
+	s, _, watch := watchLongSeries(t, 30_000, "/api/v1/aggregate")
+	var lines strings.Builder
+	for i := range 30_000 {
+		fmt.Fprintf(&lines, "scada,turbine=T%d power=%d,mode=\"M%d\" %d\n", i%300, i*7%100, i/300%3, i/300*60)
+	}
+	s.writeSeconds("_none", lines.String())
+	budget := exec.NewBudget(32 << 20)
+	c := must(client.New(client.Config{URLs: s.URLs(), Transport: watch, Memory: budget}))
+	paged := source.Open(source.Config{Client: c, Memory: smallPages{budget}})
+	whole, _ := s.openSource("", 0)
+	s.check(errors.Join(paged.Take(t.Context()), whole.Take(t.Context())))
+	s.writeSeconds("_none", "scada,turbine=T7 power=-1 61") // after the snapshots
+	for _, statement := range []sqltest.Statement{
+		{Text: "SELECT turbine, date_bin('1 s', time, '1970-01-01'), avg(power), max(power), last(mode, time) FROM scada GROUP BY 1, 2"},
+		{Text: "SELECT turbine, date_trunc('minute', time), sum(power) FROM scada GROUP BY 1, 2", Zone: "Europe/Oslo"},
+		{Text: "SELECT * FROM states('{_measurement=\"scada\"}', '1970-01-01', '1970-01-02')"}, // of which one series is over a page
+		{Text: "SELECT * FROM lttb('power', '1970-01-01', '1970-01-02', 80)"},
+		{Text: "SELECT * FROM sampled('mode', '1970-01-01', '1970-01-01 02:00', '10 min')"},
+	} {
+		want, got := sqltest.Run(t.Context(), whole, statement), sqltest.Run(t.Context(), paged, statement, pushing)
+		if err := errors.Join(sqltest.Differ(statement, want, got), got.Err); err != nil || len(got.Rows) < 3000 {
+			t.Errorf("%s gave %d rows: %v", statement, len(got.Rows), err)
+		}
+	}
+	if watch.answers.Load() < 20 {
+		t.Errorf("the reports came in only %d answers", watch.answers.Load())
+	}
+	paged.Close()
+	s.await("return of the memory", time.Minute, func() bool { return budget.Used() == 0 })
+
+	s.check(budget.Take(32<<20 - 100<<10))
+	_, err := c.Aggregate(t.Context(), &client.AggregateRequest{Scope: client.Scope{Selectors: []string{"power"}}, Every: time.Second, Functions: []client.Function{client.Max}})
+	if got := (sqltest.Answer{Err: err}); got.Code() != value.OutOfMemory {
+		t.Errorf("an answer that is over the memory gave %v", err)
+	}
+}
+
+type smallPages struct{ *exec.Budget }
+
+func (smallPages) PageBytes() int { return 128 << 10 }
 
 // A node runs 16 exports for one client, so that many open ones would leave none for other statements.
 func TestAnIdleCursorKeepsNoExportOpen(t *testing.T) {

@@ -28,6 +28,12 @@ import (
 // startSQL runs shardline sql until the test ends, and returns its address.
 func (s *site) startSQL(args ...string) string {
 	s.t.Helper()
+	address, _ := s.startSQLProcess(args...)
+	return address
+}
+
+func (s *site) startSQLProcess(args ...string) (address string, pid int) {
+	s.t.Helper()
 	cmd := exec.Command(binary, append([]string{"sql", "--listen", "127.0.0.1:0"}, args...)...)
 	cmd.Env, cmd.Stderr = s.command(binary).Env, os.Stderr
 	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
@@ -40,7 +46,7 @@ func (s *site) startSQL(args ...string) string {
 	if !lines.Scan() || !strings.Contains(lines.Text(), "ready") {
 		s.t.Fatalf("shardline sql printed %q", lines.Text())
 	}
-	return localAddress.FindString(lines.Text())
+	return localAddress.FindString(lines.Text()), cmd.Process.Pid
 }
 
 // analyst is a connection to shardline sql.

@@ -29,6 +29,8 @@ func (g *gauge) Take(bytes int) error {
 
 func (g *gauge) Give(bytes int) { g.held -= bytes }
 
+func (*gauge) PageBytes() int { return math.MaxInt32 }
+
 func (s *site) openSource(database string, pageBytes int) (*source.Snapshot, *gauge) {
 	memory := &gauge{}
 	snapshot := source.Open(source.Config{Client: s.client, Database: database, Memory: memory, PageBytes: pageBytes})
@@ -186,6 +188,7 @@ func TestSQLScansJoinFieldsIntoRowsInPagesOfAnySize(t *testing.T) {
 	for _, pageBytes := range []int{1 << 20, 64 << 10, 8 << 10} {
 		snapshot, memory := s.openSource("", pageBytes)
 		tables = append(tables, opened{s.sourceTable(snapshot, "t"), memory, pageBytes})
+		*memory = gauge{} // the schema is no part of a scan
 	}
 	// None of this is in the snapshots.
 	s.write("t,site=north a=1,new=2 1\nt,site=west a=1 1\n")

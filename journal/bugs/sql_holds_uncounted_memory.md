@@ -1,6 +1,6 @@
 # SQL holds memory that its budget does not count
 
-State: open
+State: fixed
 
 Covers: chain_of_steps_ends_sql, ranking_passes_sql_memory, grouped_results_pass_sql_memory
 
@@ -17,6 +17,10 @@ Covers: chain_of_steps_ends_sql, ranking_passes_sql_memory, grouped_results_pass
 | A join's batch | It keeps the texts of up to 512 batches of its input |
 | A `GROUP BY` that the cluster computes | Each cursor keeps its page of answers, which can have tens of MiB |
 
-**Fix.** None was tried. The copying needs a bound, and the other three need to take their bytes from the budget.
+Reading the code showed more of the kind. A few bytes cut from a long text kept all of it. One long text could be every value of a row or a key. `max` counted only its first value.
+Patterns were compiled without a count, and conditions were copied to each branch of a union. `regexp_replace` with `g` and `btrim` took quadratic time in one call, which no timeout reached.
 
-**Tests.** `TestAPlanGrowsOnlyAsItsStatementDoes`, `TestARankingCountsTowardsSQLsMemory` and `TestAPageOfGroupsCountsTowardsSQLsMemory` are expected to fail. The join's batch has none.
+**Fix.** Whatever can be large is taken from the budget, and looks whether its statement must stop. [sql-limits](../sql-limits.md) has the design and its costs.
+
+**Tests.** `TestNoStatementTakesSQLPastItsMemory` and `TestNoStatementOutlastsItsTimeout` send the real program a statement for each of these causes, and random ones. `TestAPlanGrowsOnlyAsItsStatementDoes`, `TestARankingCountsTowardsSQLsMemory`,
+`TestAPageOfGroupsCountsTowardsSQLsMemory`, `TestSmallPagesChangeNoAnswer` and `TestOneReadersCursorsLeaveRoomForOthers` each check one part.

@@ -7,3 +7,7 @@ mutant sql-paused sql/source/scan.go 'e.Pause()' '_ = e' ./internal/e2e -run Idl
 mutant sql-any-zone sql/pushdown/rounded.go 'r.before + 2*microsPerDay' 'r.before' ./internal/e2e -run FilterOnAReportsDays
 mutant sql-cut-line sql/pushdown/aggregate.go 'whole = nil' 'whole = window' ./internal/e2e -run FilterOnAReportsDays
 mutant pager-within ../client/pager.go 'withMatchers(p.whole.Within, matchers)' 'withMatchers("", matchers)' ./internal/e2e -run PagesKeepWithin
+mutant sql-grown sql/tree/expr.go 'const MaxGrownSize = 200' 'const MaxGrownSize = 1 << 30' ./internal/e2e -run PlanGrowsOnly
+mutant sql-ranking sql/pushdown/ranked.go 'tree.PartBytes + v.Bytes()' 'tree.PartBytes' ./internal/e2e -run RankingCounts
+mutant sql-reserve sql/exec/budget.go 'limit -= limit / 16' 'limit -= 0' ./internal/sql/pgwire -run LeaveRoomForOthers
+mutant page-undivided ../client/pager.go 'unbounded.whole.PageBytes = 0' '' ./internal/e2e -run SmallPagesChange

@@ -16,6 +16,8 @@ import (
 const (
 	// maxSteps bounds the size of a tree. Some constructs repeat an operand, so a short text can ask for a huge one.
 	maxSteps = 300_000
+	// stepBytes is about what each becomes: a part of the tree, that of its simpler form, and the code that computes it.
+	stepBytes = 4 * tree.PartBytes
 	// maxColumns bounds a select list, as in PostgreSQL, and each other list that is searched for equal expressions.
 	maxColumns = 1664
 	// maxTables bounds the items in all of a statement's FROM clauses.
@@ -107,11 +109,14 @@ func checkAt(position int, err error) {
 }
 
 // step counts some more parts of the tree.
-func (b *binder) step(n int) {
+func (b *binder) step(n int) { b.stepBy(n, stepBytes) }
+
+func (b *binder) stepBy(n, bytesEach int) {
 	if b.steps += n; b.steps > maxSteps {
 		fail(value.StatementTooComplex, "the statement is too complex")
 	}
 	check(b.ctx.Err())
+	check(b.settings.Take(n * bytesEach))
 }
 
 func checkWidth(n int) {

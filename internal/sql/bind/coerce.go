@@ -27,7 +27,9 @@ func (b *binder) coerce(e tree.Expr, to value.Type, c function.Context) tree.Exp
 			return &tree.Const{Of: to}
 		}
 		v, err := function.Input(to, literal.Value.Text(), b.settings)
-		check(err)
+		if check(err); to.IsLong() && to != value.Text { // some constructs repeat an operand, which is read anew each time
+			check(b.settings.Take(v.Bytes()))
+		}
 		return &tree.Const{Value: v, Of: to}
 	}
 	f, further := function.Cast(from, to, c), b.catalog.Functions(tree.Cast)

@@ -36,7 +36,7 @@ func (b *binder) aliased(r result, schema string, alias syntax.Alias) (tree.Node
 	for i, e := range columnsOf(r.node) {
 		t.columns = append(t.columns, column{r.names[i], e, r.fields[i]})
 	}
-	b.step(len(t.columns))
+	b.stepBy(len(t.columns), stepBytes/2) // most are never read
 	return r.node, namespace{[]relation{t}, t.columns}
 }
 

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/sql/tree"
@@ -69,7 +70,10 @@ func (a *aggregator) addAll(states []tree.State, positions []int, batch []row, h
 	for i, in := range batch {
 		if args := in[first:end]; !hasNull(args) {
 			grown, err := states[positions[i]].Add(args)
-			if total += grown; err != nil {
+			if total += grown; total > budgetStep && err == nil {
+				total, err = 0, held.take(total)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -123,7 +127,7 @@ type sortingState struct {
 
 func (s *sortingState) Add(operands []value.Value) (int, error) { return 0, s.rows.add(operands) }
 
-func (s *sortingState) Result() (value.Value, error) {
+func (s *sortingState) Result(settings *value.Settings) (value.Value, error) {
 	if err := s.run.sortRows(s.rows.rows, s.order); err != nil {
 		return value.Null, err
 	}
@@ -136,7 +140,7 @@ func (s *sortingState) Result() (value.Value, error) {
 			return value.Null, err
 		}
 	}
-	return s.State.Result()
+	return s.State.Result(settings)
 }
 
 // groups has the groups so far, in the order in which they were first seen.
@@ -175,7 +179,7 @@ func (g *groups) add(batch []row) error {
 		g.firsts[i] = g.current * len(g.calls)
 	}
 	for k, a := range g.calls {
-		if err := a.addAll(g.states[min(k, len(g.states)):], g.firsts, batch, g.keys.account); err != nil {
+		if err := cmp.Or(a.addAll(g.states[min(k, len(g.states)):], g.firsts, batch, g.keys.account), g.stopped()); err != nil {
 			return err
 		}
 	}
@@ -198,7 +202,7 @@ func (g *groups) start(keyBytes int, values []value.Value) error {
 
 func (r *run) aggregate(n *tree.Aggregate) source {
 	r.readWhole(n)
-	input, keyer, out := r.node(n.Input), r.keyer(n.Groups), &output{width: len(n.Groups) + len(n.Calls)}
+	input, keyer, out := r.node(n.Input), r.keyer(n.Groups), r.newOutput(n.Types())
 	calls := make([]*aggregator, len(n.Calls))
 	for i, c := range n.Calls {
 		calls[i] = r.aggregator(c)
@@ -224,14 +228,11 @@ func (g *groups) results(out *output) (err error) {
 		made := out.next()
 		results := made[copy(made, key):]
 		for i := range results {
-			if results[i], err = g.states[group*len(results)+i].Result(); err != nil {
+			if results[i], err = g.states[group*len(results)+i].Result(g.settings); err != nil {
 				return err
 			}
 		}
-		if err = g.worked(1); err == nil {
-			err = out.keep()
-		}
-		if err != nil {
+		if err = out.keep(); err != nil {
 			return err
 		}
 	}

@@ -51,6 +51,11 @@ type copiedBatch struct {
 
 // scanAhead scans a table on another goroutine, which it waits for.
 func (r *run) scanAhead(n *tree.Scan, emit sink) error {
+	const bytes = batchesAhead * streamBytes
+	if err := r.lasting.take(bytes); err != nil {
+		return err
+	}
+	defer r.lasting.Give(bytes)
 	ctx, cancel := context.WithCancel(r.statement)
 	defer context.AfterFunc(r.call, cancel)()
 	full, free := make(chan *copiedBatch, batchesAhead), make(chan *copiedBatch, batchesAhead)
@@ -98,6 +103,7 @@ func copyBatches(ctx context.Context, n *tree.Scan, free <-chan *copiedBatch, fu
 		case <-ctx.Done():
 			return ctx.Err()
 		case b := <-free:
+			clear(b.values[min(len(b.values), len(batch)*width):]) // or the texts of a longer batch would stay in memory
 			b.values, b.rows = slices.Grow(b.values[:0], len(batch)*width)[:len(batch)*width], b.rows[:0]
 			for i, in := range batch {
 				b.rows = append(b.rows, b.values[i*width:(i+1)*width])

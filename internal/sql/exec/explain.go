@@ -8,42 +8,55 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// Explain describes a tree, with a line for each node, and its inputs indented below it.
+// Explain describes a tree, with a line for each node, and its inputs indented below it. It is cut short if the statement must stop.
 func Explain(root tree.Node, settings *value.Settings) []string {
-	x := explainer{settings: settings}
-	lines, _ := x.node(root)
+	var lines []string
+	(&explainer{settings: settings, lines: &lines}).node(root, 0)
 	return lines
 }
 
 type explainer struct {
 	settings *value.Settings
+	lines    *[]string
 	with     [][]string // the names of the columns of each WITH query
-	// While a node's expressions are described, names has those of its input's columns, and subqueries collects lines.
-	names, subqueries []string
+	// While a node's expressions are described, these are its depth and the names of its input's columns.
+	depth int
+	names []string
 }
 
-// maxDescribedBytes cuts the description of one expression.
-const maxDescribedBytes = 200
+const (
+	// maxDescribedBytes cuts the description of one expression.
+	maxDescribedBytes = 200
+	// maxIndented is the depth from which all lines are indented alike.
+	maxIndented = 100
+)
 
-// node returns the lines for n, and names for its columns.
-func (x *explainer) node(n tree.Node) (lines, names []string) {
-	var below []string
+// begin adds a line, whose text is still to come, and returns its place.
+func (x *explainer) begin(depth int) int {
+	*x.lines = append(*x.lines, strings.Repeat("  ", min(depth, maxIndented)))
+	return len(*x.lines) - 1
+}
+
+// node adds the lines for n, and returns names for its columns.
+func (x *explainer) node(n tree.Node, depth int) (names []string) {
+	at := x.begin(depth)
 	for _, in := range tree.Inputs(n) {
-		inLines, inNames := x.node(in)
+		inNames := x.node(in, depth+1)
 		if _, isWith := n.(*tree.With); isWith {
 			x.with, names = append(x.with, inNames), nil
 		}
-		below, names = append(below, inLines...), append(names, inNames...)
+		names = append(names, inNames...)
 	}
-	own := explainer{settings: x.settings, with: x.with, names: names}
+	if x.settings.Stopped() != nil {
+		return nil
+	}
+	if e, ok := n.(*tree.Expand); ok && len(e.Input.Types()) == 0 && len(*x.lines) == at+2 && strings.TrimSpace((*x.lines)[at+1]) == "One row" {
+		*x.lines = (*x.lines)[:at+1]
+	}
+	own := explainer{settings: x.settings, lines: x.lines, with: x.with, depth: depth, names: names}
 	line, names := own.describe(n)
-	if e, ok := n.(*tree.Expand); ok && len(e.Input.Types()) == 0 && len(below) == 1 && below[0] == "One row" {
-		below = nil
-	}
-	for _, l := range append(below, own.subqueries...) {
-		lines = append(lines, "  "+l)
-	}
-	return append([]string{line}, lines...), names
+	(*x.lines)[at] += line
+	return names
 }
 
 func (x *explainer) describe(n tree.Node) (line string, names []string) {
@@ -154,6 +167,9 @@ func (x *explainer) call(c tree.AggregateCall) string {
 }
 
 func (x *explainer) expr(e tree.Expr) string {
+	if x.settings.Stopped() != nil {
+		return ""
+	}
 	text := x.wholeExpr(e)
 	if len(text) > maxDescribedBytes {
 		return strings.ToValidUTF8(text[:maxDescribedBytes], "") + "..."
@@ -180,17 +196,16 @@ func (x *explainer) wholeExpr(e tree.Expr) string {
 	case *tree.Quantified:
 		return fmt.Sprintf("(%s %s %s (%s))", x.expr(e.Left), e.Op.Name, [...]string{"ANY", "ALL"}[count(e.All)], x.expr(e.Array))
 	case *tree.Case:
-		text := "CASE"
+		words := []string{"CASE"}
 		for i, when := range e.When {
-			text += " WHEN " + x.expr(when) + " THEN " + x.expr(e.Then[i])
+			words = append(words, "WHEN", x.expr(when), "THEN", x.expr(e.Then[i]))
 		}
-		return text + " ELSE " + x.expr(e.Else) + " END"
+		return strings.Join(append(words, "ELSE", x.expr(e.Else), "END"), " ")
 	case *tree.Subquery:
-		lines, _ := x.node(e.Query)
-		x.subqueries = append(x.subqueries, "Subquery"+x.bindings(e.Bindings))
-		for _, line := range lines {
-			x.subqueries = append(x.subqueries, "  "+line)
-		}
+		line := "Subquery" + x.bindings(e.Bindings)
+		at := x.begin(x.depth + 1)
+		(*x.lines)[at] += line
+		x.node(e.Query, x.depth+2)
 		if e.Op != nil {
 			return fmt.Sprintf("(%s %s %s (subquery))", x.expr(e.Left), e.Op.Name, [...]string{"ANY", "ALL"}[count(e.Kind == tree.AllRows)])
 		}

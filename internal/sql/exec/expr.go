@@ -120,23 +120,17 @@ func (r *run) callOf(c *tree.Call) evaluator {
 			return body(r.settings, args.values)
 		}
 	}
-	if _, compares := function.Outcomes(c.Func); compares || !slices.ContainsFunc(c.Func.Params, isLong) && !isLong(c.Func.Result) {
+	if !c.Func.Result.IsLong() {
 		return withPlainFloats(c, eval)
 	}
-	// Such a call can be slow, and its result large. A statement may have very many, each of whose results is held until its next.
-	largest := 256
+	// A statement may have very many such calls, each of whose results is held until its next.
+	largest := peak{bytes: 256}
 	return func(in row) (value.Value, error) {
 		v, err := eval(in)
 		if err != nil {
 			return v, err
 		}
-		if bytes := v.Bytes(); bytes > largest {
-			if err := r.lasting.take(bytes - largest); err != nil {
-				return v, err
-			}
-			largest = bytes
-		}
-		return v, r.worked(16 + largest/64)
+		return v, largest.reach(r, v.Bytes())
 	}
 }
 
@@ -144,9 +138,6 @@ func isNullConstant(e tree.Expr) bool {
 	c, ok := e.(*tree.Const)
 	return ok && c.Value.IsNull()
 }
-
-// isLong reports whether values of a type can be of any size.
-func isLong(t value.Type) bool { return t.Size() < 0 }
 
 // connective is AND, or with decisive true OR.
 func connective(args []evaluator, decisive bool) evaluator {
@@ -196,10 +187,12 @@ type keyer struct {
 	types []value.Type
 	key   []byte
 	last  []value.Value // those of key
+	run   *run
+	peak  peak
 }
 
 func (r *run) keyer(exprs []tree.Expr) *keyer {
-	return &keyer{tuple: r.tuple(exprs), types: tree.TypesOf(exprs)}
+	return &keyer{tuple: r.tuple(exprs), types: tree.TypesOf(exprs), run: r}
 }
 
 // keyOf returns bytes that last until the next call.
@@ -217,10 +210,14 @@ func (k *keyer) advance(in row) (changed bool, _ error) {
 	for i := range k.last {
 		changed = changed || !k.last[i].Same(k.values[i])
 	}
-	if changed {
-		k.key, k.last = appendKey(k.key[:0], k.types, k.values), append(k.last[:0], k.values...)
+	if !changed {
+		return false, nil
 	}
-	return changed, nil
+	if err := k.peak.reach(k.run, 2*bytesOf(k.values)); err != nil { // one long text may be many of the values
+		return false, err
+	}
+	k.key, k.last = appendKey(k.key[:0], k.types, k.values), append(k.last[:0], k.values...)
+	return true, k.run.stopped()
 }
 
 func appendKey(key []byte, types []value.Type, values []value.Value) []byte {

@@ -15,7 +15,7 @@ func newIndex(rows []row, keyer *keyer, held *account) (*index, error) {
 	for i := len(rows) - 1; i >= 0; i-- {
 		key, err := keyer.keyOf(rows[i])
 		if err == nil {
-			err = held.run.worked(1)
+			err = held.run.stopped()
 		}
 		if err != nil {
 			return nil, err
@@ -70,7 +70,7 @@ func (r *run) lookedUp(n *tree.Filter) (source, []tree.Expr) {
 			for batch = batch[:0]; at > 0 && len(batch) < batchRows; at = x.next[at-1] {
 				batch = append(batch, rows[at-1])
 			}
-			if err = r.worked(len(batch)); err == nil {
+			if err = r.stopped(); err == nil {
 				err = emit(batch)
 			}
 		}
@@ -103,7 +103,7 @@ func (p *pairing) try(s *side, in row, other *side, partner row) (bool, error) {
 		err = p.out.keep()
 	}
 	if err == nil {
-		err = p.worked(1)
+		err = p.stopped()
 	}
 	return ok, err
 }
@@ -123,7 +123,7 @@ func (r *run) join(n *tree.Join) source {
 	width := len(n.Left.Types())
 	left := &side{rows: r.node(n.Left), width: width, keepsAll: n.Kind == tree.LeftJoin || n.Kind == tree.FullJoin}
 	right := &side{first: width, width: len(n.Right.Types()), keepsAll: n.Kind == tree.RightJoin || n.Kind == tree.FullJoin}
-	p := &pairing{run: r, out: &output{width: left.width + right.width}}
+	p := &pairing{run: r, out: r.newOutput(n.Types())}
 	if len(n.Lateral) > 0 {
 		right.rows, p.on = r.compiledAs(true, n.Right), r.exprs(n.On)
 		bind := r.binder(n.Lateral)

@@ -1,41 +1,11 @@
 package exec
 
 import (
-	"fmt"
 	"slices"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/shardline/shardline/internal/sql/value"
 )
-
-// Budget is the memory that all statements of a process may hold together. It is safe for concurrent use.
-type Budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-// NewBudget makes a budget of so many bytes.
-func NewBudget(bytes int64) *Budget { return &Budget{limit: bytes} }
-
-// Take fails with OutOfMemory if so many bytes are not left.
-func (b *Budget) Take(bytes int) error {
-	if b.used.Add(int64(bytes)) <= b.limit {
-		return nil
-	}
-	b.Give(bytes)
-	return &value.Error{
-		Code:    value.OutOfMemory,
-		Message: fmt.Sprintf("out of memory: the statements that are running may hold %d MiB together", b.limit>>20),
-		Hint:    "Sort, group or join fewer rows.",
-	}
-}
-
-// Give returns what Take took.
-func (b *Budget) Give(bytes int) { b.used.Add(-int64(bytes)) }
-
-// Used is how many bytes are taken.
-func (b *Budget) Used() int64 { return b.used.Load() }
 
 const (
 	// A statement draws on the budget in steps, so that statements seldom meet there.
@@ -46,6 +16,8 @@ const (
 	rowBytes = 2 * int(unsafe.Sizeof(row{}))
 	// entryBytes is a key's place in a map.
 	entryBytes = 64
+	// streamBytes stands for the batch of a table or a table function that is being read.
+	streamBytes = 64 << 10
 )
 
 // account is what one node holds.
@@ -68,13 +40,30 @@ func (a *account) take(bytes int) error {
 	return nil
 }
 
-// close gives everything back. The account can be used again.
-func (a *account) close() {
+// Take and Give make the account a value.Memory.
+func (a *account) Take(bytes int) error { return a.take(bytes) }
+
+func (a *account) Give(bytes int) {
 	r := a.run
-	if r.spare, a.bytes = r.spare+a.bytes, 0; r.spare > 2*budgetStep {
+	if r.spare, a.bytes = r.spare+bytes, a.bytes-bytes; r.spare > 2*budgetStep {
 		r.budget.Give(r.spare - budgetStep)
 		r.spare = budgetStep
 	}
+}
+
+// close gives everything back. The account can be used again.
+func (a *account) close() { a.Give(a.bytes) }
+
+// peak counts a buffer that is used again and again, at its largest, until the statement ends.
+type peak struct{ bytes int }
+
+func (p *peak) reach(r *run, bytes int) error {
+	if bytes <= p.bytes {
+		return nil
+	}
+	grown := bytes - p.bytes
+	p.bytes = bytes
+	return r.lasting.take(grown)
 }
 
 func bytesOf(values []value.Value) (n int) {
@@ -117,24 +106,35 @@ func (s *store) addAll(rows []row) error {
 const (
 	batchRows   = 512
 	batchValues = 16 << 10
-	batchBytes  = 1 << 20
+	batchBytes  = 128 << 10
 )
 
 // output collects rows into batches.
 type output struct {
+	run    *run
 	emit   sink
 	width  int
 	values []value.Value
 	rows   []row
 	count  int
 
-	long  []int // the places of values that are made here, and may be large
+	long  []int // the places of values that may be large, and that no other node counts
 	bytes int
+	peak  peak
+}
+
+// newOutput is for rows whose values may all outlast the batches that they came in.
+func (r *run) newOutput(types []value.Type) *output {
+	o := &output{run: r, width: len(types)}
+	for place, of := range types {
+		o.computes(place, of)
+	}
+	return o
 }
 
 // computes says that the values at a place are made for this output.
 func (o *output) computes(place int, of value.Type) {
-	if isLong(of) {
+	if of.IsLong() {
 		o.long = append(o.long, place)
 	}
 }
@@ -154,12 +154,19 @@ func (o *output) keep() error {
 		o.bytes += o.values[o.count*o.width+place].Bytes()
 	}
 	if o.count++; o.count < batchRows && o.count*o.width < batchValues && o.bytes < batchBytes {
-		return nil
+		return o.run.stopped()
 	}
 	return o.flush()
 }
 
 func (o *output) flush() error {
+	if err := o.peak.reach(o.run, len(o.values)*valueBytes+o.count*rowBytes+o.bytes); err != nil {
+		o.count = 0
+		return err
+	}
+	if o.count < len(o.rows) { // the rest of a longer batch would stay in memory
+		clear(o.values[o.count*o.width : len(o.rows)*o.width])
+	}
 	o.rows = o.rows[:0]
 	for i := range o.count {
 		o.rows = append(o.rows, o.values[i*o.width:(i+1)*o.width])

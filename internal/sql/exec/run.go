@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/sql/tree"
 	"github.com/shardline/shardline/internal/sql/value"
@@ -22,9 +23,11 @@ type source func(sink) error
 
 // Run starts a statement. It reads nothing before the first call of Next, and ends when ctx does, or the context of such a call.
 func Run(ctx context.Context, root tree.Node, settings *value.Settings, budget *Budget) (tree.Rows, error) {
-	r := &run{statement: ctx, call: ctx, settings: settings, slots: map[int]*value.Value{}, readsAhead: map[*tree.Scan]bool{}, budget: budget}
+	r := &run{statement: ctx, call: ctx, slots: map[int]*value.Value{}, readsAhead: map[*tree.Scan]bool{}, budget: budget}
 	r.lasting = r.newAccount()
-	return &result{r, pull(r.node(root))}, nil
+	own := *settings
+	own.Memory, own.Interrupt, r.settings = r.lasting, r.stopped, &own
+	return &result{r, r.watch(ctx), pull(r.node(root))}, nil
 }
 
 // run is what the nodes of one statement share.
@@ -41,7 +44,7 @@ type run struct {
 
 	// repeated is set while the nodes that are compiled will run once for each row of an enclosing query.
 	repeated bool
-	work     int
+	ended    atomic.Bool // one of the contexts has
 }
 
 func (r *run) cancelled() error {
@@ -54,13 +57,17 @@ func (r *run) cancelled() error {
 	return nil
 }
 
-// worked counts small steps, and now and then looks whether the statement was cancelled.
-func (r *run) worked(steps int) error {
-	if r.work += steps; r.work < 4096 {
+// stopped is cancelled for each small step. It costs next to nothing, but may be a moment late.
+func (r *run) stopped() error {
+	if !r.ended.Load() {
 		return nil
 	}
-	r.work = 0
 	return r.cancelled()
+}
+
+// watch has the end of a context reach stopped.
+func (r *run) watch(ctx context.Context) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { r.ended.Store(true) })
 }
 
 func (r *run) slot(number int) *value.Value {
@@ -71,6 +78,9 @@ func (r *run) slot(number int) *value.Value {
 }
 
 func (r *run) node(n tree.Node) source {
+	if err := r.cancelled(); err != nil {
+		return func(sink) error { return err }
+	}
 	if r.repeated && len(tree.FreeSlots(n)) == 0 {
 		return r.replay(r.once(n))
 	}
@@ -81,6 +91,10 @@ func (r *run) node(n tree.Node) source {
 			return func(emit sink) error { return r.scanAhead(n, emit) }
 		}
 		return func(emit sink) error {
+			if err := r.lasting.take(streamBytes); err != nil {
+				return err
+			}
+			defer r.lasting.Give(streamBytes)
 			rows, err := n.Table.Scan(r.statement, n.Columns)
 			if err != nil {
 				return err
@@ -162,7 +176,7 @@ func (r *run) emitAll(rows []row, emit sink) error {
 	for len(rows) > 0 {
 		n := min(len(rows), batchRows)
 		batch, rows = append(batch[:0], rows[:n]...), rows[n:]
-		if err := r.worked(n); err != nil {
+		if err := r.stopped(); err != nil {
 			return err
 		}
 		if err := emit(batch); err != nil {
@@ -230,11 +244,14 @@ func (p *puller) next() ([]row, error) {
 
 type result struct {
 	*run
-	rows *puller
+	unwatch func() bool
+	rows    *puller
 }
 
 func (r *result) Next(ctx context.Context) ([][]value.Value, error) {
-	r.call = ctx
+	if r.call = ctx; ctx != r.statement {
+		defer r.watch(ctx)()
+	}
 	if err := r.cancelled(); err != nil {
 		return nil, err
 	}
@@ -247,6 +264,7 @@ func (r *result) Next(ctx context.Context) ([][]value.Value, error) {
 
 func (r *result) Close() {
 	r.rows.stop()
+	r.unwatch()
 	r.lasting.close()
 	r.budget.Give(r.spare)
 	r.spare = 0

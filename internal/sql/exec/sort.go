@@ -118,7 +118,7 @@ func (r *run) sortRanked(all []ranked, rows []row, o order) (err error) {
 	sortBy := func(part []ranked, compare func(x, y ranked) int) {
 		slices.SortFunc(part, func(x, y ranked) int {
 			if err == nil {
-				err = r.worked(1)
+				err = r.stopped()
 			}
 			if err != nil {
 				return 0

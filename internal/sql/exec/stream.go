@@ -74,7 +74,11 @@ func (r *run) selector(e tree.Expr) selector {
 	return func(batch []row) ([]row, error) {
 		kept := batch[:0]
 		for _, in := range batch {
-			if v, err := test(in); err != nil {
+			v, err := test(in)
+			if err == nil {
+				err = r.stopped()
+			}
+			if err != nil {
 				return kept, err
 			} else if v.Bool() {
 				kept = append(kept, in)
@@ -85,7 +89,7 @@ func (r *run) selector(e tree.Expr) selector {
 }
 
 func (r *run) project(from tree.Node, exprs []tree.Expr) source {
-	input, t, out := r.node(from), r.tuple(exprs), &output{width: len(exprs)}
+	input, t, out := r.node(from), r.tuple(exprs), &output{run: r, width: len(exprs)}
 	for _, c := range t.computed {
 		out.computes(c.place, exprs[c.place].Type())
 	}
@@ -156,7 +160,7 @@ func (r *run) limit(n *tree.Limit) source {
 }
 
 func (r *run) expand(n *tree.Expand) source {
-	input, out := r.node(n.Input), &output{width: len(n.Types())}
+	input, out := r.node(n.Input), r.newOutput(n.Types())
 	calls := make([]*expansion, len(n.Calls))
 	for i, c := range n.Calls {
 		calls[i] = &expansion{run: r, function: c.Func, args: r.tuple(c.Args), nulls: make(row, len(c.Func.Results()))}
@@ -220,10 +224,15 @@ func (e *expansion) open(in row) error {
 		return e.function.Refusal()
 	}
 	rows, err := e.function.Open(e.statement, e.settings, slices.Clone(e.args.values))
-	if err == nil {
-		e.rows = rows
+	if err != nil {
+		return err
 	}
-	return err
+	if err := e.lasting.take(streamBytes); err != nil {
+		rows.Close()
+		return err
+	}
+	e.rows = rows
+	return nil
 }
 
 func (e *expansion) next() (_ row, ok bool, err error) {
@@ -245,6 +254,7 @@ func (e *expansion) next() (_ row, ok bool, err error) {
 func (e *expansion) close() {
 	if e.rows != nil {
 		e.rows.Close()
+		e.lasting.Give(streamBytes)
 	}
 	e.rows, e.batch = nil, nil
 }

@@ -78,7 +78,7 @@ func (r *run) remembered(dependsOn []tree.Expr, compute func(*account) (value.Va
 			return v, err
 		}
 		if room <= 0 {
-			return v, r.worked(16)
+			return v, r.stopped()
 		}
 		bytes := entryBytes + len(key) + v.Bytes()
 		results[string(key)], room = v, room-bytes
@@ -159,7 +159,7 @@ func (r *run) comparingEach(op *tree.Function, all bool) arrayTest {
 			if outcome, err := body(r.settings, args); err != nil || outcome.Bool() != all {
 				return outcome, err
 			}
-			if err := r.worked(1); err != nil {
+			if err := r.stopped(); err != nil {
 				return value.Null, err
 			}
 		}

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/sql/tree"
@@ -27,7 +28,7 @@ func (r *run) window(n *tree.Window) source {
 	}
 	input, o := r.ordered(n.Input, append(keys, n.Order...))
 	byPartition, byOrder := o[:len(n.Partition)], o[len(n.Partition):]
-	width, out := len(n.Input.Types()), &output{width: len(n.Types())}
+	width, out := len(n.Input.Types()), &output{run: r, width: len(n.Types())}
 	calls := make([]*windowCall, len(n.Calls))
 	for i, c := range n.Calls {
 		out.computes(width+i, c.Func.Result)
@@ -47,10 +48,7 @@ func (r *run) window(n *tree.Window) source {
 					return err
 				}
 			}
-			if err = r.worked(1); err == nil {
-				err = out.keep()
-			}
-			if err != nil {
+			if err = out.keep(); err != nil {
 				return err
 			}
 		}
@@ -212,14 +210,13 @@ func (c *windowCall) aggregateOf(first, end int) (_ value.Value, err error) {
 		}
 		c.first, c.end = first, first
 	}
-	if err := c.worked(end - c.end); err != nil {
-		return value.Null, err
-	}
 	for ; c.end < end; c.end++ {
-		if err := c.add(c.state, c.rows[c.end], c.held); err != nil {
+		if err := cmp.Or(c.add(c.state, c.rows[c.end], c.held), c.stopped()); err != nil {
 			return value.Null, err
 		}
 	}
-	c.last, err = c.state.Result()
-	return c.last, err
+	if c.last, err = c.state.Result(c.settings); err != nil {
+		return value.Null, err
+	}
+	return c.last, c.stopped()
 }

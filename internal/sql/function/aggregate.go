@@ -81,9 +81,9 @@ func (t table) addAggregates() {
 
 type counter struct{ n int64 }
 
-func (c *counter) Add([]value.Value) (int, error) { c.n++; return 0, nil }
-func (c *counter) Remove([]value.Value) bool      { c.n--; return true }
-func (c *counter) Result() (value.Value, error)   { return value.NewInt(c.n), nil }
+func (c *counter) Add([]value.Value) (int, error)              { c.n++; return 0, nil }
+func (c *counter) Remove([]value.Value) bool                   { c.n--; return true }
+func (c *counter) Result(*value.Settings) (value.Value, error) { return value.NewInt(c.n), nil }
 
 // floatSum is exact, and rounds once, as the cluster does.
 type floatSum struct {
@@ -112,7 +112,7 @@ func (s *floatSum) Remove(a []value.Value) bool {
 	return true
 }
 
-func (s *floatSum) Result() (value.Value, error) {
+func (s *floatSum) Result(*value.Settings) (value.Value, error) {
 	switch {
 	case s.n == 0:
 		return value.Null, nil
@@ -148,7 +148,7 @@ func (s *numericSum) Add(a []value.Value) (int, error) {
 	return 0, nil
 }
 
-func (s *numericSum) Result() (value.Value, error) {
+func (s *numericSum) Result(*value.Settings) (value.Value, error) {
 	if s.n == 0 {
 		return value.Null, nil
 	}
@@ -175,7 +175,7 @@ func (s *integerSum) Remove(a []value.Value) (ok bool) {
 	return ok
 }
 
-func (s *integerSum) Result() (value.Value, error) {
+func (s *integerSum) Result(*value.Settings) (value.Value, error) {
 	if s.n == 0 {
 		return value.Null, nil
 	}
@@ -200,7 +200,7 @@ func (r *reduction) Add(a []value.Value) (_ int, err error) {
 	return 0, err
 }
 
-func (r *reduction) Result() (value.Value, error) { return r.args[0], nil }
+func (r *reduction) Result(*value.Settings) (value.Value, error) { return r.args[0], nil }
 
 type spanMean struct {
 	sum reduction
@@ -209,39 +209,47 @@ type spanMean struct {
 
 func (m *spanMean) Add(a []value.Value) (int, error) { m.n++; return m.sum.Add(a) }
 
-func (m *spanMean) Result() (value.Value, error) {
+func (m *spanMean) Result(*value.Settings) (value.Value, error) {
 	if m.n == 0 {
 		return value.Null, nil
 	}
 	return divideSpan(m.sum.args[0], float64(m.n))
 }
 
+// champion is the best value so far.
+type champion struct {
+	best    value.Value
+	largest int // in bytes, of any that has been
+}
+
+func (c *champion) keep(v value.Value) (grown int) {
+	grown = max(0, v.Bytes()-c.largest)
+	c.best, c.largest = v, c.largest+grown
+	return grown
+}
+
 // extreme is min or max. Of equal values that are written differently, it keeps the last, as PostgreSQL does.
 type extreme struct {
-	best    value.Value
+	champion
 	compare func(a, b value.Value) int
 	sign    int8
 }
 
 func (e *extreme) Add(a []value.Value) (grown int, _ error) {
-	if e.best.IsNull() {
-		e.best = a[0]
-		return e.best.Bytes(), nil
+	if e.best.IsNull() || int(e.sign)*e.compare(a[0], e.best) >= 0 {
+		grown = e.keep(a[0])
 	}
-	if int(e.sign)*e.compare(a[0], e.best) >= 0 {
-		e.best = a[0]
-	}
-	return 0, nil
+	return grown, nil
 }
 
 // Remove succeeds for any value but one as good as the best.
 func (e *extreme) Remove(a []value.Value) bool { return e.compare(a[0], e.best) != 0 }
 
-func (e *extreme) Result() (value.Value, error) { return e.best, nil }
+func (e *extreme) Result(*value.Settings) (value.Value, error) { return e.best, nil }
 
 // endpoint is the value at the first or the last time. If several share that time it is the greatest, as in the cluster.
 type endpoint struct {
-	best    value.Value
+	champion
 	at      int64
 	compare func(a, b value.Value) int
 	last    bool
@@ -249,16 +257,13 @@ type endpoint struct {
 
 func (e *endpoint) Add(a []value.Value) (grown int, _ error) {
 	at := a[1].Int()
-	if e.best.IsNull() {
-		grown = a[0].Bytes()
-	}
 	if e.best.IsNull() || at == e.at && e.compare(a[0], e.best) > 0 || at != e.at && at > e.at == e.last {
-		e.best, e.at = a[0], at
+		grown, e.at = e.keep(a[0]), at
 	}
 	return grown, nil
 }
 
-func (e *endpoint) Result() (value.Value, error) { return e.best, nil }
+func (e *endpoint) Result(*value.Settings) (value.Value, error) { return e.best, nil }
 
 type joinedText struct {
 	text  []byte
@@ -277,17 +282,18 @@ func (j *joinedText) Add(a []value.Value) (int, error) {
 	return cap(j.text) - before, nil
 }
 
-func (j *joinedText) Result() (value.Value, error) {
+func (j *joinedText) Result(*value.Settings) (value.Value, error) {
 	if !j.begun {
 		return value.Null, nil
 	}
-	return value.NewText(string(j.text)), nil
+	return value.NewText(unsafe.String(unsafe.SliceData(j.text), len(j.text))), nil // later rows only append
 }
 
 // collection keeps the first argument of every row, and the second of the last row.
 type collection struct {
 	values []value.Value
 	second value.Value
+	order  func(a, b value.Value) int // if set, finish gets the values sorted
 	finish func(values []value.Value, second value.Value) (value.Value, error)
 }
 
@@ -296,9 +302,17 @@ func (c *collection) Add(a []value.Value) (int, error) {
 	return a[0].Bytes() + int(unsafe.Sizeof(a[0]))/2, nil
 }
 
-func (c *collection) Result() (value.Value, error) {
-	if len(c.values) == 0 {
-		return value.Null, nil
+func (c *collection) Result(s *value.Settings) (_ value.Value, err error) {
+	if c.order != nil {
+		slices.SortFunc(c.values, func(a, b value.Value) int {
+			if err = s.Stopped(); err != nil {
+				return 0
+			}
+			return c.order(a, b)
+		})
+	}
+	if len(c.values) == 0 || err != nil {
+		return value.Null, err
 	}
 	return c.finish(c.values, c.second)
 }

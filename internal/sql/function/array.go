@@ -148,8 +148,12 @@ func stringToArray(_ *value.Settings, a []value.Value) (value.Value, error) {
 	case a[0].Text() == "":
 		return value.NewArray(nil), nil
 	}
+	parts, count := split(a[0].Text(), a[1].Text())
+	if count*value.Null.Bytes() > maxTextBytes {
+		return value.Null, errLongText
+	}
 	var elements []value.Value
-	for _, part := range split(a[0].Text(), a[1].Text()) {
+	for part := range parts {
 		elements = append(elements, value.NewText(part))
 	}
 	return joinArrays(elements, nil)

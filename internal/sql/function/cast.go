@@ -159,7 +159,10 @@ func eachElement(convert tree.Body) tree.Body {
 			if e.IsNull() {
 				continue
 			}
-			if elements[i], err = convert(s, elements[i:i+1]); err != nil {
+			if elements[i], err = convert(s, elements[i:i+1]); err == nil {
+				err = s.Stopped()
+			}
+			if err != nil {
 				return value.Null, err
 			}
 		}

@@ -123,8 +123,11 @@ func Extreme(name string, args []tree.Expr) tree.Expr {
 	if name == "least" {
 		sign = -1
 	}
-	return call(name, args[0].Type(), true, args, func(_ *value.Settings, a []value.Value) (best value.Value, _ error) {
+	return call(name, args[0].Type(), true, args, func(s *value.Settings, a []value.Value) (best value.Value, _ error) {
 		for _, v := range a {
+			if err := s.Stopped(); err != nil {
+				return value.Null, err
+			}
 			if best.IsNull() || !v.IsNull() && sign*compare(v, best) > 0 {
 				best = v
 			}
@@ -133,6 +136,7 @@ func Extreme(name string, args []tree.Expr) tree.Expr {
 	})
 }
 
+// call is for a body that only looks at its arguments, and may return some of them.
 func call(name string, result value.Type, takesNulls bool, args []tree.Expr, body tree.Body) *tree.Call {
-	return &tree.Call{Func: &tree.Function{Name: name, Params: tree.TypesOf(args), Result: result, TakesNulls: takesNulls, Eval: body}, Args: args}
+	return &tree.Call{Func: &tree.Function{Name: name, Params: tree.TypesOf(args), Result: result, TakesNulls: takesNulls, Eval: body, Inspects: true}, Args: args}
 }

@@ -1,8 +1,8 @@
 package function
 
 import (
+	"fmt"
 	"regexp"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -10,22 +10,19 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// A match cannot be cancelled, and its time may grow with the pattern's length times the text's.
-const (
-	maxPatternBytes = 1 << 20
-	maxMatchSteps   = 1 << 26
-)
+// maxPatternBytes keeps compiling short, as nothing can interrupt that.
+const maxPatternBytes = 256 << 10
 
 func (t table) addPatterns() {
 	const text = value.Text
-	for name, compile := range map[string]func(string) (*pattern, error){
-		"~~":  func(s string) (*pattern, error) { return compileLike(s, false) },
-		"~~*": func(s string) (*pattern, error) { return compileLike(s, true) },
-		"~":   func(s string) (*pattern, error) { return compileRegular(s, false) },
-		"~*":  func(s string) (*pattern, error) { return compileRegular(s, true) },
+	for name, translate := range map[string]func(string) (*pattern, error){
+		"~~":  func(s string) (*pattern, error) { return translateLike(s, false) },
+		"~~*": func(s string) (*pattern, error) { return translateLike(s, true) },
+		"~":   func(s string) (*pattern, error) { return translateRegular(s, false) },
+		"~*":  func(s string) (*pattern, error) { return translateRegular(s, true) },
 	} {
-		t.add(name, value.Bool, nil, text, text).remembering(matcher(compile, true))
-		t.add("!"+name, value.Bool, nil, text, text).remembering(matcher(compile, false))
+		t.add(name, value.Bool, nil, text, text).remembering(matcher(translate, true))
+		t.add("!"+name, value.Bool, nil, text, text).remembering(matcher(translate, false))
 	}
 	t.add("like_escape", text, likeEscape, text, text)
 	t.add("substring", text, nil, text, text).remembering(newExtractor)
@@ -36,36 +33,31 @@ func (t table) addPatterns() {
 
 // pattern is a pattern of PostgreSQL, in the syntax of package regexp.
 type pattern struct {
-	*regexp.Regexp
+	source string
+	// later is for a search that begins after the text does, so that its ^ matches nowhere.
+	later string
 	// Whether a text matches is always as in PostgreSQL. These say if that also holds of where the match lies, and where its groups do.
 	sameMatch, sameGroups bool
 }
 
-func (p *pattern) check(text string) error {
-	if len(p.String())*len(text) > maxMatchSteps {
-		return value.Unsupported("matching so long a text with so long a pattern")
-	}
-	return nil
-}
-
-func matcher(compile func(string) (*pattern, error), want bool) func() tree.Body {
+func matcher(translate func(string) (*pattern, error), want bool) func() tree.Body {
 	return func() tree.Body {
-		compile := lastResult(compile)
 		var (
-			lastPattern *pattern
-			lastText    string
-			matched     bool
+			compiled  = compiler{translate: translate}
+			lastText  string
+			lastMatch *program
+			matched   bool
 		)
-		return func(_ *value.Settings, a []value.Value) (value.Value, error) {
-			p, err := compile(a[1].Text())
+		return func(s *value.Settings, a []value.Value) (value.Value, error) {
+			p, err := compiled.program(s, a[1].Text())
 			if err != nil {
 				return value.Null, err
 			}
-			if text := a[0].Text(); p != lastPattern || text != lastText { // a label is the same for many rows
-				if err := p.check(text); err != nil {
+			if text := a[0].Text(); p != lastMatch || text != lastText { // a label is the same for many rows
+				if matched, err = p.matches(s, text); err != nil {
 					return value.Null, err
 				}
-				lastPattern, lastText, matched = p, text, p.MatchString(text)
+				lastMatch, lastText = p, text
 			}
 			return value.NewBool(matched == want), nil
 		}
@@ -79,7 +71,7 @@ func literalRune(r rune, ignoreCase bool) string {
 	return regexp.QuoteMeta(string(r))
 }
 
-func compileLike(like string, ignoreCase bool) (*pattern, error) {
+func translateLike(like string, ignoreCase bool) (*pattern, error) {
 	var out strings.Builder
 	escaped := false
 	for _, r := range like {
@@ -96,11 +88,7 @@ func compileLike(like string, ignoreCase bool) (*pattern, error) {
 	if escaped || len(like) > maxPatternBytes {
 		return nil, value.Unsupported("a pattern that is very long, or ends in its escape character,")
 	}
-	compiled, err := regexp.Compile("(?s)^" + out.String() + "$")
-	if err != nil {
-		return nil, value.Unsupported("this pattern")
-	}
-	return &pattern{Regexp: compiled}, nil
+	return &pattern{source: "^" + out.String() + "$"}, nil
 }
 
 // likeEscape rewrites a pattern so that its escape character is the backslash.
@@ -132,14 +120,14 @@ var (
 	classes    = map[byte]string{'d': `0-9`, 'w': `0-9A-Za-z_`, 's': `\t\n\v\f\r `}
 )
 
-// compileRegular translates the part of the syntax that means the same in both, and refuses the rest.
-func compileRegular(source string, ignoreCase bool) (*pattern, error) {
+// translateRegular translates the part of the syntax that means the same in both, and refuses the rest.
+func translateRegular(source string, ignoreCase bool) (*pattern, error) {
 	refused := value.Unsupported("the regular expression %.100q", source)
 	if len(source) > maxPatternBytes {
 		return nil, refused
 	}
 	p := &pattern{sameMatch: true, sameGroups: true}
-	var out strings.Builder
+	var out, later strings.Builder
 	repeatable, previous := false, ""
 	for rest := source; rest != ""; {
 		r, size := utf8.DecodeRuneInString(rest)
@@ -171,14 +159,14 @@ func compileRegular(source string, ignoreCase bool) (*pattern, error) {
 		if piece == "" {
 			return nil, refused
 		}
-		out.WriteString(piece)
+		if out.WriteString(piece); piece == "^" {
+			later.WriteString(`[^\s\S]`)
+		} else {
+			later.WriteString(piece)
+		}
 		rest, previous = rest[size:], piece
 	}
-	var err error
-	if p.Regexp, err = regexp.Compile("(?s)" + out.String()); err != nil {
-		return nil, refused
-	}
-	p.Longest()
+	p.source, p.later = out.String(), later.String()
 	return p, nil
 }
 
@@ -202,14 +190,12 @@ func translateEscape(text string) string {
 }
 
 // translateBrackets translates the bracket expression that begins the text, and returns its size there; or nothing.
-func translateBrackets(text string, ignoreCase bool) (piece string, size int) {
-	rest, negated := strings.CutPrefix(text[1:], "^")
-	if piece = "["; negated {
-		piece = "[^"
-	}
+func translateBrackets(text string, ignoreCase bool) (_ string, size int) {
+	rest, _ := strings.CutPrefix(text[1:], "^")
+	piece := []byte(text[:len(text)-len(rest)])
 	add := func(first, last rune) {
 		if first <= last {
-			piece += `\x{` + strconv.FormatInt(int64(first), 16) + `}-\x{` + strconv.FormatInt(int64(last), 16) + `}`
+			piece = fmt.Appendf(piece, `\x{%x}-\x{%x}`, first, last)
 		}
 	}
 	for start := len(rest); rest != ""; {
@@ -217,12 +203,12 @@ func translateBrackets(text string, ignoreCase bool) (piece string, size int) {
 		last := first
 		switch named := namedClass.FindString(rest); {
 		case first == ']' && len(rest) < start:
-			return piece + "]", len(text) - len(rest) + 1
+			return string(piece) + "]", len(text) - len(rest) + 1
 		case named != "" && !ignoreCase:
-			piece, rest = piece+named, rest[len(named):]
+			piece, rest = append(piece, named...), rest[len(named):]
 			continue
 		case first == '\\' && len(rest) > 1 && classes[rest[1]] != "":
-			piece, rest = piece+classes[rest[1]], rest[2:]
+			piece, rest = append(piece, classes[rest[1]]...), rest[2:]
 			continue
 		case first == '\\' && len(rest) > 1 && strings.IndexByte(`.-_\[]^/`, rest[1]) >= 0:
 			first, last, n = rune(rest[1]), rune(rest[1]), 2
@@ -244,76 +230,89 @@ func translateBrackets(text string, ignoreCase bool) (piece string, size int) {
 	return "", 0
 }
 
-// compileLocating compiles a pattern whose match is used. The first byte of the source says whether case is ignored.
-func compileLocating(source string) (*pattern, error) {
-	p, err := compileRegular(source[1:], source[0] == 'i')
-	if err == nil && (!p.sameMatch || !p.sameGroups && p.NumSubexp() > 0) {
-		return nil, value.Unsupported("extracting by the regular expression %.100q", source[1:])
+// translateLocating translates a pattern whose match is used. The first byte of the source says whether case is ignored.
+func translateLocating(source string) (*pattern, error) {
+	return translateRegular(source[1:], source[0] == 'i')
+}
+
+// locating refuses a pattern whose match might lie elsewhere than in PostgreSQL.
+func locating(c *compiler, s *value.Settings, letterCase, source string) (*program, error) {
+	p, err := c.program(s, letterCase+source)
+	if err == nil && (!p.sameMatch || !p.sameGroups && p.first.NumSubexp() > 0) {
+		return nil, value.Unsupported("extracting by the regular expression %.100q", source)
 	}
 	return p, err
 }
 
 func newExtractor() tree.Body {
-	compile := lastResult(compileLocating)
-	return func(_ *value.Settings, a []value.Value) (value.Value, error) {
-		p, err := compile("c" + a[1].Text())
-		if err == nil {
-			err = p.check(a[0].Text())
-		}
+	compiled := &compiler{translate: translateLocating, locates: true}
+	return func(s *value.Settings, a []value.Value) (value.Value, error) {
+		p, err := locating(compiled, s, "c", a[1].Text())
 		if err != nil {
 			return value.Null, err
 		}
-		if groups := p.FindStringSubmatch(a[0].Text()); groups != nil {
-			return value.NewText(groups[min(1, len(groups)-1)]), nil
+		match, err := p.find(s, a[0].Text(), 0)
+		if match == nil {
+			return value.Null, err
 		}
-		return value.Null, nil
+		group := match[min(2, len(match)-2):]
+		if group[0] < 0 {
+			return value.NewText(""), nil
+		}
+		return value.NewText(a[0].Text()[group[0]:group[1]]), nil
 	}
 }
 
 var replacementPart = regexp.MustCompile(`\\[1-9&\\]|\$`)
 
+// templateOf spells a replacement for Regexp.Expand.
+func templateOf(replacement string) string {
+	return replacementPart.ReplaceAllStringFunc(replacement, func(part string) string {
+		switch part {
+		case "$":
+			return "$$"
+		case `\\`:
+			return `\`
+		case `\&`:
+			return "${0}"
+		}
+		return "${" + part[1:] + "}"
+	})
+}
+
 func newReplacer() tree.Body {
-	compile := lastResult(compileLocating)
-	return func(_ *value.Settings, a []value.Value) (value.Value, error) {
-		text, flags, letterCase, count := a[0].Text(), "", "c", 1
+	compiled := &compiler{translate: translateLocating, locates: true}
+	return func(s *value.Settings, a []value.Value) (value.Value, error) {
+		text, flags, letterCase := a[0].Text(), "", "c"
 		if len(a) == 4 {
 			flags = a[3].Text()
 		}
 		if strings.Contains(flags, "i") {
 			letterCase = "i"
 		}
-		p, err := compile(letterCase + a[1].Text())
-		if err == nil {
-			err = p.check(text)
-		}
+		p, err := locating(compiled, s, letterCase, a[1].Text())
 		if err != nil {
 			return value.Null, err
 		}
-		if strings.Contains(flags, "g") {
-			count = -1
-		}
-		// The two differ on an empty match that follows another match.
-		if strings.Trim(flags, "gi") != "" || count < 0 && p.MatchString("") {
-			return value.Null, value.Unsupported("regexp_replace with this pattern and the flags %q", flags)
+		// The two differ on an empty match that follows another match. A pattern that has one anywhere has one in no text.
+		all := strings.Contains(flags, "g")
+		if strings.Trim(flags, "gi") != "" || all && p.first.MatchString("") {
+			return value.Null, value.Unsupported("regexp_replace with this pattern and the flags %.100q", flags)
 		}
 		if len(text)*strings.Count(a[2].Text(), `\`) > maxTextBytes {
 			return value.Null, errLongText
 		}
-		template := replacementPart.ReplaceAllStringFunc(a[2].Text(), func(part string) string {
-			switch part {
-			case "$":
-				return "$$"
-			case `\\`:
-				return `\`
-			case `\&`:
-				return "${0}"
-			}
-			return "${" + part[1:] + "}"
-		})
 		var out []byte
-		done := 0
-		for _, match := range p.FindAllStringSubmatchIndex(text, count) {
-			if out, done = p.ExpandString(append(out, text[done:match[0]]...), template, text, match), match[1]; len(out) > maxTextBytes {
+		done, template := 0, templateOf(a[2].Text())
+		for more := true; more; more = all {
+			match, err := p.find(s, text, done)
+			if err != nil {
+				return value.Null, err
+			} else if match == nil {
+				break
+			}
+			rest := text[done:]
+			if out, done = p.first.ExpandString(append(out, rest[:match[0]]...), template, rest, match), done+match[1]; len(out) > maxTextBytes {
 				return value.Null, errLongText
 			}
 		}

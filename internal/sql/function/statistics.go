@@ -2,7 +2,6 @@ package function
 
 import (
 	"math"
-	"slices"
 
 	"github.com/shardline/shardline/internal/sql/value"
 )
@@ -41,11 +40,11 @@ func (t table) addStatistics() {
 	} {
 		addAggregate(t, name, f8, moments{finish: finish}, f8, f8)
 	}
-	addAggregate(t, "percentile_cont", f8, percentile{collection{finish: continuousPercentile}}, f8, f8).takingNulls()
+	addAggregate(t, "percentile_cont", f8, percentile{collection{order: value.Comparer(f8), finish: continuousPercentile}}, f8, f8).takingNulls()
 	for _, of := range plainTypes {
 		if CheckComparable(of) == nil {
-			addAggregate(t, "percentile_disc", of, percentile{collection{finish: discretePercentile(of)}}, of, f8).takingNulls()
-			addAggregate(t, "mode", of, collection{finish: mode(of)}, of)
+			addAggregate(t, "percentile_disc", of, percentile{collection{order: value.Comparer(of), finish: discretePercentile}}, of, f8).takingNulls()
+			addAggregate(t, "mode", of, collection{order: value.Comparer(of), finish: mode(of)}, of)
 		}
 	}
 }
@@ -88,7 +87,7 @@ func (m *moments) Add(a []value.Value) (int, error) {
 	return 0, nil
 }
 
-func (m *moments) Result() (value.Value, error) {
+func (m *moments) Result(*value.Settings) (value.Value, error) {
 	if result, defined := m.finish(m); defined && m.n > 0 {
 		return value.NewFloat(result), nil
 	}
@@ -115,7 +114,7 @@ func (m *decimalMoments) Add(a []value.Value) (int, error) {
 	return 0, nil
 }
 
-func (m *decimalMoments) Result() (value.Value, error) {
+func (m *decimalMoments) Result(*value.Settings) (value.Value, error) {
 	if m.n <= m.kind.lost {
 		return value.Null, nil
 	}
@@ -145,7 +144,6 @@ func (p *percentile) Add(a []value.Value) (int, error) {
 }
 
 func continuousPercentile(values []value.Value, fraction value.Value) (value.Value, error) {
-	slices.SortFunc(values, value.Comparer(value.Float8))
 	place := float64(fraction.Float() * float64(len(values)-1))
 	below := math.Floor(place)
 	if place == below {
@@ -155,18 +153,14 @@ func continuousPercentile(values []value.Value, fraction value.Value) (value.Val
 	return value.NewFloat(low + float64((place-below)*(high-low))), nil
 }
 
-func discretePercentile(of value.Type) func([]value.Value, value.Value) (value.Value, error) {
-	return func(values []value.Value, fraction value.Value) (value.Value, error) {
-		slices.SortFunc(values, value.Comparer(of))
-		return values[max(0, int(math.Ceil(fraction.Float()*float64(len(values))))-1)], nil
-	}
+func discretePercentile(values []value.Value, fraction value.Value) (value.Value, error) {
+	return values[max(0, int(math.Ceil(fraction.Float()*float64(len(values))))-1)], nil
 }
 
 // mode is the least of the most frequent values.
 func mode(of value.Type) func([]value.Value, value.Value) (value.Value, error) {
 	return func(values []value.Value, _ value.Value) (best value.Value, _ error) {
 		compare, start, longest := value.Comparer(of), 0, 0
-		slices.SortFunc(values, compare)
 		for i, v := range values {
 			if compare(v, values[start]) != 0 {
 				start = i

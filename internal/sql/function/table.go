@@ -14,6 +14,10 @@ import (
 // table has the signatures of each name.
 type table map[string][]*tree.Function
 
+// inspecting names the functions that only look at their arguments.
+const inspecting = "< <= = <> >= > length char_length character_length octet_length ascii strpos position starts_with ^@ " +
+	"cardinality array_length array_lower array_upper array_position"
+
 // builtIn is made at first use, so that a node does not pay for it.
 var builtIn = sync.OnceValue(func() table {
 	t := table{}
@@ -33,6 +37,9 @@ var builtIn = sync.OnceValue(func() table {
 	t.addStatistics()
 	t.addWindowFunctions()
 	t.addSeries()
+	for name := range strings.FieldsSeq(inspecting) {
+		signatures(t[name]).with(func(f *tree.Function) { f.Inspects = true })
+	}
 	return t
 })
 

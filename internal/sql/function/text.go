@@ -3,6 +3,7 @@ package function
 import (
 	"crypto/md5"
 	"encoding/hex"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -12,7 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// maxTextBytes bounds what a scalar function makes, since no budget counts a value that is only passing through.
+// maxTextBytes bounds what a scalar function makes out of less, since a result is counted only once it is there.
 const maxTextBytes = 1 << 20
 
 var errLongText = value.Unsupported("making a text or an array of over %d bytes", maxTextBytes)
@@ -38,16 +39,21 @@ func (t table) addTexts() {
 	}
 	measure("length char_length character_length", utf8.RuneCountInString)
 	measure("octet_length", func(s string) int { return len(s) })
-	measure("ascii", func(s string) int { return int([]rune(s + "\x00")[0]) })
+	measure("ascii", func(s string) int {
+		first, size := utf8.DecodeRuneInString(s)
+		return int(first) * min(1, size)
+	})
 	unary("lower", lower)
 	unary("upper", upper)
 	unary("initcap", capitalize)
 	unary("md5", func(s string) string { sum := md5.Sum([]byte(s)); return hex.EncodeToString(sum[:]) })
 	unary("reverse", func(s string) string { r := []rune(s); slices.Reverse(r); return string(r) })
-	for name, trim := range map[string]func(s, set string) string{"btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight} {
-		unary(name, func(s string) string { return trim(s, " ") })
+	for name, trim := range map[string]func(string, func(rune) bool) string{
+		"btrim": strings.TrimFunc, "ltrim": strings.TrimLeftFunc, "rtrim": strings.TrimRightFunc,
+	} {
+		unary(name, func(s string) string { return trim(s, among(" ")) })
 		t.add(name, text, func(_ *value.Settings, a []value.Value) (value.Value, error) {
-			return value.NewText(trim(a[0].Text(), a[1].Text())), nil
+			return value.NewText(trim(a[0].Text(), among(a[1].Text()))), nil
 		}, text, text)
 	}
 	for _, name := range []string{"lpad", "rpad"} {
@@ -104,6 +110,19 @@ func isLetter(r rune) bool  { return lowerRune(r) != upperRune(r) }
 func isDigit(r rune) bool   { return r >= '0' && r <= '9' }
 func lower(s string) string { return strings.Map(lowerRune, s) }
 func upper(s string) string { return strings.Map(upperRune, s) }
+
+// among returns a test for the characters of a text, whose time does not grow with that.
+func among(set string) func(rune) bool {
+	const short = 64
+	if len(set) <= short {
+		return func(r rune) bool { return strings.ContainsRune(set, r) }
+	}
+	has := map[rune]bool{}
+	for _, r := range set {
+		has[r] = true
+	}
+	return func(r rune) bool { return has[r] }
+}
 
 func capitalize(s string) string {
 	inWord := false
@@ -218,25 +237,29 @@ func translate(_ *value.Settings, a []value.Value) (value.Value, error) {
 	}, a[0].Text()))
 }
 
-func split(s, separator string) []string {
+// split returns the parts of a text, and how many there are.
+func split(s, separator string) (_ iter.Seq[string], n int) {
 	if separator == "" {
-		return []string{s}
+		return slices.Values([]string{s}), 1
 	}
-	return strings.Split(s, separator)
+	return strings.SplitSeq(s, separator), strings.Count(s, separator) + 1
 }
 
 func splitPart(_ *value.Settings, a []value.Value) (value.Value, error) {
-	parts, n := split(a[0].Text(), a[1].Text()), int(a[2].Int())
+	parts, count := split(a[0].Text(), a[1].Text())
+	n := int(a[2].Int())
 	if n == 0 {
 		return value.Null, value.Errorf(invalidParameter, "field position must not be zero")
 	}
 	if n < 0 {
-		n += len(parts) + 1
+		n += count + 1
 	}
-	if n < 1 || n > len(parts) {
-		return value.NewText(""), nil
+	for part := range parts {
+		if n--; n == 0 {
+			return value.NewText(part), nil
+		}
 	}
-	return value.NewText(parts[n-1]), nil
+	return value.NewText(""), nil
 }
 
 func repeat(_ *value.Settings, a []value.Value) (value.Value, error) {

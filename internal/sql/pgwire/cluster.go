@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/sql/exec"
 	"github.com/shardline/shardline/internal/sql/source"
 )
 
@@ -14,10 +15,10 @@ const signInRetry = 3 * time.Second
 
 // SignInTo returns a Config.SignIn for a cluster. The password is the only token that a connection's requests have.
 // Give the client's configuration a Transport, which all connections then share.
-func SignInTo(cluster client.Config, memory source.Memory) func(context.Context, string, string) (func() Snapshot, error) {
-	return func(ctx context.Context, database, password string) (func() Snapshot, error) {
+func SignInTo(cluster client.Config) SignIn {
+	return func(ctx context.Context, database, password string, memory *exec.Budget) (func() Snapshot, error) {
 		own := cluster
-		own.Token = password
+		own.Token, own.Memory = password, memory
 		c, err := client.New(own)
 		if err != nil {
 			return nil, err
@@ -25,7 +26,7 @@ func SignInTo(cluster client.Config, memory source.Memory) func(context.Context,
 		own.RetryFor = signInRetry
 		brief, _ := client.New(own) // as before
 		found := new(atomic.Bool)
-		trial := source.Open(source.Config{Client: brief, Database: database, Found: found})
+		trial := source.Open(source.Config{Client: brief, Database: database, Found: found, Memory: memory})
 		defer trial.Close()
 		if err := trial.Take(ctx); err != nil {
 			return nil, err

@@ -48,11 +48,7 @@ func counted(tag string, rows int64) string { return tag + " " + strconv.FormatI
 func (c *conn) run(p *portal) (tag string, _ error) {
 	switch m := p.command.(type) {
 	case *syntax.Explain:
-		var rows [][]string
-		for _, line := range exec.Explain(p.result.query.Root, p.result.settings) {
-			rows = append(rows, []string{line})
-		}
-		return "EXPLAIN", c.sendTexts(p, rows)
+		return "EXPLAIN", c.explain(p, p.result)
 	case *syntax.Copy:
 		count, err := c.copyOut(p.result, m.Options)
 		return counted("COPY", count), err
@@ -94,6 +90,22 @@ func (c *conn) run(p *portal) (tag string, _ error) {
 	return "", value.Unsupported("this command")
 }
 
+func (c *conn) explain(p *portal, r *result) error {
+	if r.end != nil {
+		return r.end
+	}
+	return c.stoppably(r.ctx, r.stop, func() error {
+		var rows [][]string
+		for _, line := range exec.Explain(r.query.Root, r.settings) {
+			rows = append(rows, []string{line})
+		}
+		if err := r.ctx.Err(); err != nil {
+			return err
+		}
+		return c.sendTexts(p, rows)
+	})
+}
+
 func (c *conn) shown(name string) (rows [][]string) {
 	if !strings.EqualFold(name, "all") {
 		text, _ := c.current.show(name) // it has been checked
@@ -113,7 +125,7 @@ func (c *conn) declare(m *syntax.Declare, from *portal) error {
 	if c.portals[m.Name] != nil {
 		return value.Errorf(value.DuplicateCursor, "cursor %q already exists", m.Name)
 	}
-	cursor := &portal{command: m.Query, hold: m.Hold, bytes: from.bytes, result: from.result}
+	cursor := &portal{command: &syntax.Select{}, hold: m.Hold, bytes: from.bytes, result: from.result}
 	cursor.columns, from.result = c.columnsOf(m.Query, cursor.result.query.Columns), nil
 	if m.Binary {
 		cursor.formats = slices.Repeat([]int16{pgproto3.BinaryFormat}, len(cursor.columns))

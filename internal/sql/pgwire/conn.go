@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/shardline/shardline/internal/sql/exec"
 	"github.com/shardline/shardline/internal/sql/source"
 	"github.com/shardline/shardline/internal/sql/value"
 )
@@ -25,6 +26,7 @@ const (
 // conn is one client's connection. All but running is for its own goroutine.
 type conn struct {
 	server *server
+	budget *exec.Budget    // its share
 	ctx    context.Context // ends when the client leaves
 	end    context.CancelCauseFunc
 
@@ -32,7 +34,9 @@ type conn struct {
 	in        *pgproto3.Backend
 	arrivals  chan []byte
 	arrived   []byte
-	arrivedAt time.Time // of the latest bytes that the decoder has got
+	arrivedAt time.Time     // of the latest bytes that the decoder has got
+	message   value.Account // for a long one, from its first bytes until it has been answered
+	received  int           // bytes of that
 	out       []byte
 	broken    error // why nothing more can be sent
 
@@ -52,7 +56,8 @@ type conn struct {
 }
 
 func newConn(ctx context.Context, s *server, socket net.Conn) *conn {
-	c := &conn{server: s, socket: socket, statements: map[string]*statement{}, portals: map[string]*portal{}}
+	c := &conn{server: s, budget: s.Budget.Share(), socket: socket, statements: map[string]*statement{}, portals: map[string]*portal{}}
+	c.message.Of = c.budget
 	c.ctx, c.end = context.WithCancelCause(ctx)
 	return c
 }
@@ -61,6 +66,7 @@ func (c *conn) close() {
 	c.end(net.ErrClosed)
 	c.server.forget(c)
 	c.dropSpare()
+	c.message.Close()
 	c.closePortals(func(*portal) bool { return true })
 	for name := range c.statements {
 		c.closeStatement(name)
@@ -105,13 +111,21 @@ func (c *conn) Read(into []byte) (int, error) {
 		}
 	}
 	n := copy(into, c.arrived)
-	c.arrived = c.arrived[n:]
+	c.arrived, c.received = c.arrived[n:], c.received+n
+	const copies = 2 // the bytes, and the strings that are made of them
+	if err := c.message.Hold(copies * max(0, c.received-flushBytes)); err != nil {
+		return 0, err
+	}
 	return n, nil
 }
 
 func (c *conn) receive() (pgproto3.FrontendMessage, error) {
+	c.message.Close()
+	c.received = 0
 	message, err := c.in.Receive()
-	if _, tooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); tooLong {
+	if own, ok := errors.AsType[*value.Error](err); ok {
+		return nil, own
+	} else if _, tooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); tooLong {
 		return nil, value.Errorf(value.ProgramLimitExceeded, "the message is too long: %v", err)
 	} else if err != nil {
 		return nil, value.Errorf(value.ProtocolViolation, "%v", err)
@@ -155,7 +169,10 @@ func response(severity string, err error) *pgproto3.ErrorResponse {
 		routine = "RevalidateCachedQuery"
 	}
 	e := source.AsSQLError(err)
-	clean := func(s string) string { return strings.ToValidUTF8(strings.ReplaceAll(s, "\x00", `\x00`), "\uFFFD") }
+	clean := func(s string) string {
+		const longest = 8 << 10 // it may quote any text
+		return strings.ToValidUTF8(strings.ReplaceAll(s[:min(len(s), longest)], "\x00", `\x00`), "\uFFFD")
+	}
 	return &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: string(e.Code), Message: clean(e.Message), Hint: clean(e.Hint), Position: int32(e.Position),
 		Routine: routine,

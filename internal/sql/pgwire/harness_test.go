@@ -75,7 +75,7 @@ func start(t testing.TB, cfg Config, password string) *harness {
 	h := &harness{t: t, budget: exec.NewBudget(8 << 20), stalled: make(chan struct{}, 8)}
 	h.tables.Store(&sqltest.Catalog{smallTable()})
 	cfg.Budget = h.budget
-	cfg.SignIn = func(_ context.Context, _, given string) (func() Snapshot, error) {
+	cfg.SignIn = func(_ context.Context, _, given string, _ *exec.Budget) (func() Snapshot, error) {
 		if given != password {
 			return nil, value.Errorf(value.InvalidPassword, "wrong password")
 		}

@@ -53,10 +53,13 @@ func (c *conn) ready() {
 func (c *conn) answer(message pgproto3.FrontendMessage) error {
 	switch m := message.(type) {
 	case *pgproto3.Query:
+		defer forget(m)
 		return c.query(m.String)
 	case *pgproto3.Parse:
+		defer forget(m)
 		return c.parse(m)
 	case *pgproto3.Bind:
+		defer forget(m)
 		return c.bind(m)
 	case *pgproto3.Describe:
 		return c.describe(m)
@@ -87,9 +90,20 @@ func (c *conn) answer(message pgproto3.FrontendMessage) error {
 	return value.Errorf(value.ProtocolViolation, "unexpected message")
 }
 
-func parse(text string) ([]syntax.Command, error) {
+// forget empties a message that may be long, as the decoder keeps the last of each kind.
+func forget[M any](message *M) { *message = *new(M) }
+
+// commandsOf counts them until the message has been answered. A short text is free, as ROLLBACK must work when the memory is spent.
+func (c *conn) commandsOf(text string) ([]syntax.Command, error) {
+	const short, withTokens = 1 << 10, 2 * parsedShare
 	if err := value.CheckText(text); err != nil {
 		return nil, err
+	}
+	if len(text) > short && len(text) <= syntax.MaxBytes {
+		if err := c.message.Take(withTokens * len(text)); err != nil {
+			return nil, err
+		}
+		defer c.message.Give(parsedShare * len(text))
 	}
 	commands, err := syntax.Parse(text)
 	if err == nil && len(commands) == 0 {
@@ -101,13 +115,13 @@ func parse(text string) ([]syntax.Command, error) {
 // query runs the statements of a simple query, up to the first that fails.
 func (c *conn) query(text string) error {
 	c.closeStatement("")
-	commands, err := parse(text)
+	commands, err := c.commandsOf(text)
 	if err != nil {
 		return err
 	}
 	defer c.closePortal("")
 	for _, command := range commands {
-		p, err := c.openPortal(&statement{command: command}, &pgproto3.Bind{})
+		p, err := c.openPortal(&statement{command: command, bytes: len(text)}, &pgproto3.Bind{})
 		if err != nil {
 			return err
 		}
@@ -129,13 +143,14 @@ func (c *conn) parse(m *pgproto3.Parse) error {
 		return value.Errorf(value.DuplicateStatement, "prepared statement %q already exists", m.Name)
 	}
 	c.closeStatement(m.Name)
-	commands, err := parse(m.Query)
+	commands, err := c.commandsOf(m.Query)
 	if err != nil {
 		return err
 	}
 	if len(commands) > 1 {
 		return value.Errorf(value.SyntaxError, "cannot insert multiple commands into a prepared statement")
 	}
+	c.message.Close() // the statement counts it from here
 	s := &statement{command: commands[0], bytes: statementBytes(m)}
 	for _, oid := range m.ParameterOIDs {
 		t := value.Type(oid)

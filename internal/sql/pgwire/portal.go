@@ -16,8 +16,8 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// portalBytes stands for the buffers of a running query.
-const portalBytes = 256 << 10
+// portalBytes stands for the stacks and small buffers of a running query.
+const portalBytes = 128 << 10
 
 // portal is a statement with its parameters, and how far it has been read. A cursor is one too.
 type portal struct {
@@ -35,6 +35,7 @@ type result struct {
 	query    tree.Query
 	settings *value.Settings
 	budget   *exec.Budget
+	plan     value.Account
 	snapshot Snapshot
 	ctx      context.Context
 	stop     context.CancelCauseFunc
@@ -77,6 +78,8 @@ func (r *result) finish(why error) {
 	if r.rows != nil {
 		r.rows.Close()
 	}
+	r.query.Root, r.rows = nil, nil
+	r.plan.Close()
 	r.snapshot.Close()
 }
 
@@ -100,18 +103,18 @@ func (c *conn) openPortal(s *statement, m *pgproto3.Bind) (*portal, error) {
 			return nil, err
 		}
 		columns = p.result.query.Columns
-		for _, param := range m.Parameters {
-			p.bytes += parsedShare * len(param)
-		}
 	} else if name == "" {
 		p.bytes = 0 // ROLLBACK and CLOSE must work when the memory is spent
+	}
+	if _, isCursor := s.command.(*syntax.Declare); isCursor || name != "" { // it may outlast its statement
+		p.bytes += s.bytes
 	}
 	p.columns = c.columnsOf(s.command, columns)
 	return p, c.addPortal(name, p)
 }
 
 func (c *conn) bindQuery(query *syntax.Select, s *statement, m *pgproto3.Bind) (*result, error) {
-	r := &result{budget: c.server.Budget, snapshot: c.snapshot(), usedAt: time.Now(), checkedAt: time.Now()}
+	r := &result{budget: c.budget, plan: value.Account{Of: c.budget}, snapshot: c.snapshot(), usedAt: time.Now(), checkedAt: time.Now()}
 	r.ctx, r.stop = context.WithCancelCause(c.ctx)
 	err := c.stoppably(r.ctx, r.stop, func() error {
 		if _, isCursor := s.command.(*syntax.Declare); isCursor { // a table function would wait for the first FETCH
@@ -120,7 +123,12 @@ func (c *conn) bindQuery(query *syntax.Select, s *statement, m *pgproto3.Bind) (
 			}
 		}
 		var names tree.Catalog
-		names, r.settings = c.catalogOver(r.ctx, r.snapshot)
+		names, r.settings = c.catalogOver(r.ctx, r.snapshot, &r.plan)
+		for _, param := range m.Parameters {
+			if err := r.plan.Take(parsedShare * len(param)); err != nil {
+				return err
+			}
+		}
 		values, err := parseParams(s.params, m, r.settings)
 		if err != nil {
 			return err
@@ -142,7 +150,7 @@ func (c *conn) bindQuery(query *syntax.Select, s *statement, m *pgproto3.Bind) (
 }
 
 func (c *conn) addPortal(name string, p *portal) error {
-	if err := c.server.Budget.Take(p.bytes); err != nil {
+	if err := c.budget.Take(p.bytes); err != nil {
 		if p.result != nil {
 			p.result.finish(err)
 		}
@@ -168,7 +176,7 @@ func (c *conn) closePortal(name string) {
 	if p.result != nil {
 		p.result.finish(errPortalClosed)
 	}
-	c.server.Budget.Give(p.bytes)
+	c.budget.Give(p.bytes)
 	delete(c.portals, name)
 }
 
@@ -222,9 +230,7 @@ func (c *conn) read(r *result, most int64, use func(row []value.Value) error) (c
 				err = c.checkToken(r)
 			}
 			for i := 0; i < len(rows) && err == nil; i++ {
-				if err = use(rows[i]); err == nil {
-					err = c.flushIfFull()
-				}
+				err = c.useRow(r, rows[i], use)
 			}
 			if err != nil {
 				r.finish(err)
@@ -235,4 +241,25 @@ func (c *conn) read(r *result, most int64, use func(row []value.Value) error) (c
 		return nil
 	})
 	return count, err
+}
+
+// useRow counts a long row while it is being sent. One text may be all of its values, and so far larger there than in the query.
+func (c *conn) useRow(r *result, row []value.Value, use func([]value.Value) error) error {
+	const encodedShare, longest = 4, 256 << 20 // with escapes, in a buffer that grows
+	bytes := 0
+	for i := range row {
+		bytes += row[i].Bytes()
+	}
+	if bytes > longest {
+		return value.Errorf(value.ProgramLimitExceeded, "a row may have %d MiB", longest>>20)
+	} else if bytes > flushBytes {
+		if err := r.settings.Take(encodedShare * bytes); err != nil {
+			return err
+		}
+		defer r.settings.Give(encodedShare * bytes)
+	}
+	if err := use(row); err != nil {
+		return err
+	}
+	return c.flushIfFull()
 }

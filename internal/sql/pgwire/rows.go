@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -47,7 +48,7 @@ func (c *conn) sendTexts(p *portal, rows [][]string) error {
 		for _, text := range texts {
 			row = append(row, value.NewText(text))
 		}
-		if err := send(row); err != nil {
+		if err := cmp.Or(send(row), c.flushIfFull()); err != nil {
 			return err
 		}
 	}

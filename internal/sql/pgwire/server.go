@@ -32,10 +32,13 @@ type Snapshot interface {
 	Close()
 }
 
+// SignIn returns a way to take a connection's snapshots, which draw on its share of the memory.
+// It is first tried with no password, and fails with value.InvalidPassword to ask for one.
+type SignIn func(ctx context.Context, database, password string, memory *exec.Budget) (open func() Snapshot, _ error)
+
 // Config is what a server runs on. SignIn and Budget are required.
 type Config struct {
-	// SignIn returns a way to take snapshots. It is first tried with no password, and fails with value.InvalidPassword to ask for one.
-	SignIn func(ctx context.Context, database, password string) (open func() Snapshot, _ error)
+	SignIn SignIn
 	// Exposed says that clients come from off loopback. Each must then use TLS, and all are refused while SignIn needs no password.
 	Exposed bool
 	TLS     *tls.Config

@@ -241,3 +241,14 @@ func TestAClosedConnectionIsNotTheLastRow(t *testing.T) {
 		t.Error("a statement that its client's half-close had stopped succeeded")
 	}
 }
+
+func TestOneReadersCursorsLeaveRoomForOthers(t *testing.T) {
+	h := start(t, Config{}, "")
+	greedy := h.connect()
+	err := h.run(greedy, "BEGIN")
+	for i := 0; err == nil; i++ {
+		err = h.run(greedy, fmt.Sprintf("DECLARE c%d CURSOR FOR TABLE t", i))
+	}
+	h.wantCode(err, value.OutOfMemory)
+	h.check(h.run(h.connect(), "SELECT * FROM t ORDER BY s"))
+}

@@ -102,7 +102,7 @@ func (c *conn) negotiate(start *pgproto3.StartupMessage) {
 func (c *conn) authenticate() (err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, signInTime)
 	defer cancel()
-	c.open, err = c.server.SignIn(ctx, c.database, "")
+	c.open, err = c.server.SignIn(ctx, c.database, "", c.budget)
 	code := value.Code("")
 	if err != nil {
 		code = source.AsSQLError(err).Code
@@ -127,6 +127,6 @@ func (c *conn) authenticate() (err error) {
 	if strings.ContainsFunc(given.Password, unicode.IsControl) { // no header could carry it
 		return err
 	}
-	c.open, err = c.server.SignIn(ctx, c.database, given.Password)
+	c.open, err = c.server.SignIn(ctx, c.database, given.Password, c.budget)
 	return err
 }

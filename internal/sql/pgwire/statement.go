@@ -17,7 +17,7 @@ type statement struct {
 	command syntax.Command // nil for an empty query
 	params  []value.Type
 	columns []value.Column // of its query, if it was prepared
-	bytes   int
+	bytes   int            // that it keeps in memory
 }
 
 // parsedShare is about how many times larger text becomes when it is parsed.
@@ -98,7 +98,9 @@ func (c *conn) prepare(name string, s *statement) error {
 		defer stop(nil)
 		c.spare = c.snapshot()
 		err := c.stoppably(ctx, stop, func() error {
-			names, settings := c.catalogOver(ctx, c.spare)
+			plan := &value.Account{Of: c.budget}
+			defer plan.Close()
+			names, settings := c.catalogOver(ctx, c.spare, plan)
 			described, err := bind.Describe(ctx, query, names, settings, s.params)
 			s.params, s.columns = described.Params, append([]value.Column{}, described.Columns...)
 			return err
@@ -107,7 +109,7 @@ func (c *conn) prepare(name string, s *statement) error {
 			return err
 		}
 	}
-	if err := c.server.Budget.Take(s.bytes); err != nil {
+	if err := c.budget.Take(s.bytes); err != nil {
 		return err
 	}
 	c.statements[name] = s
@@ -115,10 +117,10 @@ func (c *conn) prepare(name string, s *statement) error {
 }
 
 // catalogOver returns all that a statement can name, and its settings.
-func (c *conn) catalogOver(ctx context.Context, snapshot Snapshot) (*catalog.Catalog, *value.Settings) {
+func (c *conn) catalogOver(ctx context.Context, snapshot Snapshot, plan value.Memory) (*catalog.Catalog, *value.Settings) {
 	settings := &value.Settings{Zone: c.current.zone, Now: c.now(), User: c.user, Database: c.database, Show: c.current.show}
 	names := catalog.Over(ctx, snapshot, catalog.Session{ID: c.id, Settings: settings, Parameters: c.current.values})
-	settings.Names = names
+	settings.Names, settings.Memory, settings.Interrupt = names, plan, ctx.Err
 	return names, settings
 }
 
@@ -131,7 +133,7 @@ func (c *conn) statementNamed(name string) (*statement, error) {
 
 func (c *conn) closeStatement(name string) {
 	if s := c.statements[name]; s != nil {
-		c.server.Budget.Give(s.bytes)
+		c.budget.Give(s.bytes)
 		delete(c.statements, name)
 	}
 }

@@ -129,7 +129,7 @@ func (c *conn) addSavepoint(name string) error {
 	if len(c.savepoints) == maxSavepoints {
 		return value.Errorf(value.ProgramLimitExceeded, "a transaction may have %d savepoints", maxSavepoints)
 	}
-	c.savepoints = append(c.savepoints, savepoint{name, c.settings, c.opened})
+	c.savepoints = append(c.savepoints, savepoint{strings.Clone(name), c.settings, c.opened})
 	return nil
 }
 
@@ -176,6 +176,7 @@ func (c *conn) set(command *syntax.Set) error {
 	if len(command.Values) > 0 {
 		text = strings.Join(command.Values, ", ")
 	}
+	text = strings.Clone(text) // or it would keep the whole statement in memory
 	if c.current, err = c.current.with(command.Name, text); err == nil && !command.Local {
 		c.lasting, err = c.lasting.with(command.Name, text)
 	}

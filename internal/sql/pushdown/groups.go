@@ -146,15 +146,19 @@ func (g *groups) clientRequest(r request) *client.AggregateRequest {
 	return req
 }
 
-// Scan holds one page at a time, which the cluster's budget bounds.
+// Scan holds one page at a time.
 func (g *groups) Scan(ctx context.Context, columns []int) (tree.Rows, error) {
 	return source.Stream(len(columns), func(out *source.Sink) error {
-		j := newJoiner(g, columns, out)
+		j, held := newJoiner(g, columns, out), &value.Account{Of: g.table.Snapshot.Memory}
+		defer held.Close()
 		var asked []*client.AggregateRequest
 		for _, r := range j.requests {
 			asked = append(asked, g.clientRequest(r))
 		}
 		enough := func(page client.Scope, answers []*client.Aggregates) (bool, error) {
+			if err := held.Hold(source.AggregatesBytes(answers...)); err != nil {
+				return false, err
+			}
 			if len(answers) == 0 || len(answers) != slices.IndexFunc(j.requests, func(r request) bool { return r.witness }) {
 				return false, nil
 			}
@@ -162,6 +166,9 @@ func (g *groups) Scan(ctx context.Context, columns []int) (tree.Rows, error) {
 		}
 		if len(asked) > 0 && !g.table.Empty() {
 			for page, err := range g.table.Snapshot.Client.AggregatesTogether(ctx, g.table.Scope(g.table.Fields()), g.namesOf(g.labels), asked, enough) {
+				if err == nil {
+					err = held.Hold(source.AggregatesBytes(page...))
+				}
 				if err == nil {
 					err = j.addPage(page)
 				}

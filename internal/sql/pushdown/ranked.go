@@ -34,7 +34,7 @@ func isRanking(n tree.Node) bool {
 	return ok && count.Int() <= mostRanked && !readsWith && len(tree.FreeSlots(n)) == 0
 }
 
-// run returns a node's rows as constants.
+// run returns a node's rows as constants, which the statement holds until it ends.
 func (r *rewriter) run(n tree.Node) *tree.Values {
 	all := &tree.Values{Of: n.Types()}
 	if n = r.rewrite(n); r.err != nil {
@@ -56,6 +56,9 @@ func (r *rewriter) run(n tree.Node) *tree.Values {
 		for _, row := range batch {
 			exprs := make([]tree.Expr, len(row))
 			for i, v := range row {
+				if r.err = r.settings.Take(tree.PartBytes + v.Bytes()); r.err != nil {
+					return all
+				}
 				exprs[i] = &tree.Const{Value: v, Of: all.Of[i]}
 			}
 			all.Rows = append(all.Rows, exprs)

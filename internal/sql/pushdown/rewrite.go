@@ -3,6 +3,7 @@
 package pushdown
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -28,11 +29,11 @@ type rewriter struct {
 }
 
 func (r *rewriter) rewrite(n tree.Node) tree.Node {
-	if r.err != nil {
+	if r.err = cmp.Or(r.err, r.ctx.Err()); r.err != nil {
 		return n
 	}
 	if a, ok := n.(*tree.Aggregate); ok {
-		a = r.withRankings(withoutProject(a))
+		a = r.withRankings(r.withoutProjects(a))
 		if s := selectionOf(a.Input); s != nil && r.err == nil {
 			var pushed tree.Node
 			if pushed, r.err = pushAggregate(r.ctx, a, s, r.settings); pushed != nil {
@@ -48,17 +49,27 @@ func (r *rewriter) rewrite(n tree.Node) tree.Node {
 	return tree.MapBelow(n, r.rewrite)
 }
 
-// withoutProject has an aggregate of a subquery's columns work those out itself.
-func withoutProject(a *tree.Aggregate) *tree.Aggregate {
-	p, ok := a.Input.(*tree.Project)
-	if !ok || slices.ContainsFunc(p.Exprs, tree.Has[*tree.Subquery]) {
-		return a
+// withoutProjects has an aggregate of a subquery's columns work those out itself, as far as its expressions stay small.
+func (r *rewriter) withoutProjects(a *tree.Aggregate) *tree.Aggregate {
+	for r.ctx.Err() == nil {
+		p, small := a.Input.(*tree.Project)
+		if !small || slices.ContainsFunc(p.Exprs, tree.Has[*tree.Subquery]) {
+			break
+		}
+		bytes := 0
+		inlined := tree.MapExprs(a, func(e tree.Expr) tree.Expr {
+			moved, ok := tree.Substitute(e, func(i int) tree.Expr { return p.Exprs[i] })
+			if small = small && ok; small {
+				bytes += (tree.Size(moved) - tree.Size(e)) * tree.PartBytes
+			}
+			return moved
+		}).(*tree.Aggregate)
+		if !small || r.settings.Take(bytes) != nil {
+			break
+		}
+		a, inlined.Input = inlined, p.Input
 	}
-	inlined := tree.MapExprs(a, func(e tree.Expr) tree.Expr {
-		return tree.MapColumns(e, func(c *tree.Column) tree.Expr { return p.Exprs[c.Index] })
-	}).(*tree.Aggregate)
-	inlined.Input = p.Input
-	return withoutProject(inlined)
+	return a
 }
 
 // selection is a scan of one of the cluster's tables, and the conditions on its rows.

@@ -7,62 +7,70 @@ import (
 )
 
 // pruneAll returns n with all its own columns, and below it only those that it needs.
-func pruneAll(n tree.Node) tree.Node { return exactly(n, upTo(len(n.Types()))) }
+func (p *planner) pruneAll(n tree.Node) tree.Node {
+	if !p.affords(0) {
+		return n
+	}
+	return p.exactly(n, upTo(len(n.Types())))
+}
 
 // exactly returns n with just the given columns, which are in order.
-func exactly(n tree.Node, need []int) tree.Node {
-	pruned, has := prune(n, need)
-	if len(has) == len(need) {
+func (p *planner) exactly(n tree.Node, need []int) tree.Node {
+	pruned, has := p.prune(n, need)
+	if len(has) == len(need) || !p.affords(len(need)*tree.PartBytes) {
 		return pruned
 	}
 	types := pruned.Types()
-	p := &tree.Project{Input: pruned}
+	picked := &tree.Project{Input: pruned}
 	for _, column := range need {
-		i := slices.Index(has, column)
-		p.Exprs = append(p.Exprs, &tree.Column{Index: i, Of: types[i]})
+		i, _ := slices.BinarySearch(has, column)
+		picked.Exprs = append(picked.Exprs, &tree.Column{Index: i, Of: types[i]})
 	}
-	return p
+	return picked
 }
 
 // prune returns a node that has at least the needed columns of n, and which of them it has. Both lists are in order.
-func prune(n tree.Node, need []int) (_ tree.Node, has []int) {
+func (p *planner) prune(n tree.Node, need []int) (_ tree.Node, has []int) {
+	if !p.affords(0) {
+		return n, need
+	}
 	switch n := n.(type) {
 	case *tree.Scan:
 		return &tree.Scan{Table: n.Table, Name: n.Name, Columns: pick(n.Columns, need)}, need
 	case *tree.Project:
-		pruned, _ := overInput(&tree.Project{Input: n.Input, Exprs: pick(n.Exprs, need)}, nil)
+		pruned, _ := p.overInput(&tree.Project{Input: n.Input, Exprs: pick(n.Exprs, need)}, nil)
 		return merged(pruned.(*tree.Project)), need
 	case *tree.Aggregate:
 		_, calls := split(need, len(n.Groups))
 		calls = union(calls, lineCalls(n))
-		pruned, _ := overInput(&tree.Aggregate{Input: n.Input, Groups: n.Groups, Calls: pick(n.Calls, calls)}, nil)
+		pruned, _ := p.overInput(&tree.Aggregate{Input: n.Input, Groups: n.Groups, Calls: pick(n.Calls, calls)}, nil)
 		return pruned, joined(upTo(len(n.Groups)), len(n.Groups), calls)
 	case *tree.Window:
 		width := len(n.Input.Types())
 		passed, calls := split(need, width)
 		if len(calls) == 0 {
-			return prune(n.Input, need)
+			return p.prune(n.Input, need)
 		}
-		pruned, has := overInput(&tree.Window{Input: n.Input, Partition: n.Partition, Order: n.Order, Calls: pick(n.Calls, calls)}, passed)
+		pruned, has := p.overInput(&tree.Window{Input: n.Input, Partition: n.Partition, Order: n.Order, Calls: pick(n.Calls, calls)}, passed)
 		return pruned, joined(has, width, calls)
 	case *tree.Expand:
 		width := len(n.Input.Types())
 		passed, _ := split(need, width)
-		pruned, has := overInput(n, passed)
+		pruned, has := p.overInput(n, passed)
 		return pruned, joined(has, width, upTo(len(n.Types())-width))
 	case *tree.Filter, *tree.Sort, *tree.Limit, *tree.Distinct:
-		return overInput(n, need)
+		return p.overInput(n, need)
 	case *tree.Join:
 		width := len(n.Left.Types())
 		left, right := split(union(need, tree.ColumnsOf(tree.Exprs(n)...)), width)
 		has = joined(left, width, right)
-		return renumbered(&tree.Join{Kind: n.Kind, Left: exactly(n.Left, left), Right: exactly(n.Right, right), On: n.On, Lateral: n.Lateral}, has), has
+		return p.renumbered(&tree.Join{Kind: n.Kind, Left: p.exactly(n.Left, left), Right: p.exactly(n.Right, right), On: n.On, Lateral: n.Lateral}, has), has
 	case *tree.SetOp:
 		if n.Kind == tree.Union && n.All {
-			return tree.MapInputs(n, func(in tree.Node) tree.Node { return exactly(in, need) }), need
+			return tree.MapInputs(n, func(in tree.Node) tree.Node { return p.exactly(in, need) }), need
 		}
 	}
-	return renumbered(tree.MapInputs(n, pruneAll), nil), upTo(len(n.Types()))
+	return p.renumbered(tree.MapInputs(n, p.pruneAll), nil), upTo(len(n.Types()))
 }
 
 // lineCalls returns the calls by which an aggregate's groups bear on each other.
@@ -76,16 +84,16 @@ func lineCalls(n *tree.Aggregate) (calls []int) {
 }
 
 // overInput prunes the one input of n to what n reads and some more. It also returns which columns that input has.
-func overInput(n tree.Node, more []int) (_ tree.Node, has []int) {
+func (p *planner) overInput(n tree.Node, more []int) (_ tree.Node, has []int) {
 	n = tree.MapInputs(n, func(in tree.Node) tree.Node {
-		in, has = prune(in, union(more, tree.ColumnsOf(tree.Exprs(n)...)))
+		in, has = p.prune(in, union(more, tree.ColumnsOf(tree.Exprs(n)...)))
 		return in
 	})
-	return renumbered(n, has), has
+	return p.renumbered(n, has), has
 }
 
 // renumbered makes the expressions of n read a row that has just the given columns, and prunes their subqueries.
-func renumbered(n tree.Node, has []int) tree.Node {
+func (p *planner) renumbered(n tree.Node, has []int) tree.Node {
 	var visit func(tree.Expr) tree.Expr
 	visit = func(e tree.Expr) tree.Expr {
 		switch e := tree.MapOperands(e, visit).(type) {
@@ -94,9 +102,9 @@ func renumbered(n tree.Node, has []int) tree.Node {
 			return &tree.Column{Index: i, Of: e.Of}
 		case *tree.Subquery:
 			if e.Kind == tree.Exists {
-				e.Query = exactly(e.Query, nil)
+				e.Query = p.exactly(e.Query, nil)
 			} else {
-				e.Query = pruneAll(e.Query)
+				e.Query = p.pruneAll(e.Query)
 			}
 			return e
 		default:

@@ -8,27 +8,27 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// maxMovedSize bounds a condition that moves below a projection, where it grows by the expressions that it reads.
-const maxMovedSize = 200
-
 // pushDown returns n filtered by some conditions, with those and its own as far down as they can stand.
 // Conditions keep their order, so that one can guard the next.
-func pushDown(n tree.Node, where []tree.Expr) tree.Node {
-	n = tree.MapSubqueries(n, func(q tree.Node) tree.Node { return pushDown(q, nil) })
+func (p *planner) pushDown(n tree.Node, where []tree.Expr) tree.Node {
+	if !p.affords(tree.Size(where...) * tree.PartBytes) { // each branch of a union gets its own
+		return n
+	}
+	n = tree.MapSubqueries(n, func(q tree.Node) tree.Node { return p.pushDown(q, nil) })
 	var below []tree.Expr
 	switch n := n.(type) {
 	case *tree.Filter:
-		return pushDown(n.Input, append(conjuncts(n.Where), where...))
+		return p.pushDown(n.Input, append(conjuncts(n.Where), where...))
 	case *tree.Join:
-		return pushIntoJoin(n, where)
+		return p.pushIntoJoin(n, where)
 	case *tree.Sort:
 		below, where = where, nil
 	case *tree.Project:
-		below, where = translate(where, func(i int) tree.Expr { return n.Exprs[i] })
+		below, where = p.translate(where, func(i int) tree.Expr { return n.Exprs[i] })
 	case *tree.Aggregate:
 		if len(n.Groups) > 0 {
 			lines := lineCalls(n) != nil // a line keeps to its labels, but not to its window
-			below, where = translate(where, func(i int) tree.Expr {
+			below, where = p.translate(where, func(i int) tree.Expr {
 				key := at(n.Groups, i)
 				if label, ok := key.(*tree.Column); lines && (!ok || label.Of != value.Text) {
 					return nil
@@ -37,19 +37,21 @@ func pushDown(n tree.Node, where []tree.Expr) tree.Node {
 			})
 		}
 	case *tree.Window:
-		below, where = translate(where, among(n.Partition))
+		below, where = p.translate(where, among(n.Partition))
 	case *tree.Distinct:
-		below, where = translate(where, among(n.On))
+		below, where = p.translate(where, among(n.On))
 	case *tree.Expand:
 		width := len(n.Input.Types())
 		below, where = divide(where, func(e tree.Expr) bool { return readsOnly(e, 0, width) })
 	case *tree.SetOp:
-		below, where = divide(where, func(e tree.Expr) bool { return n.Kind == tree.Union && size(e) <= maxMovedSize })
+		below, where = divide(where, func(e tree.Expr) bool {
+			return n.Kind == tree.Union && tree.Size(e) <= tree.MaxGrownSize && !tree.Has[*tree.Subquery](e)
+		})
 	}
-	return filtered(tree.MapInputs(n, func(in tree.Node) tree.Node { return pushDown(in, below) }), where)
+	return filtered(tree.MapInputs(n, func(in tree.Node) tree.Node { return p.pushDown(in, below) }), where)
 }
 
-func pushIntoJoin(j *tree.Join, where []tree.Expr) tree.Node {
+func (p *planner) pushIntoJoin(j *tree.Join, where []tree.Expr) tree.Node {
 	leftWidth, width := len(j.Left.Types()), len(j.Types())
 	onLeft := func(e tree.Expr) bool { return readsOnly(e, 0, leftWidth) }
 	onRight := func(e tree.Expr) bool { return readsOnly(e, leftWidth, width) }
@@ -67,7 +69,7 @@ func pushIntoJoin(j *tree.Join, where []tree.Expr) tree.Node {
 		right, where = divide(where, onRight)
 		left, on = divide(on, onLeft)
 	}
-	toLeft, toRight := implied(right, on, onLeft), implied(left, on, onRight)
+	toLeft, toRight := p.implied(right, on, onLeft), p.implied(left, on, onRight)
 	if j.Kind != tree.LeftJoin {
 		left = append(left, toLeft...)
 	}
@@ -77,17 +79,20 @@ func pushIntoJoin(j *tree.Join, where []tree.Expr) tree.Node {
 	for i, e := range right {
 		right[i] = tree.Shift(e, -leftWidth)
 	}
-	return filtered(&tree.Join{Kind: j.Kind, Left: pushDown(j.Left, left), Right: pushDown(j.Right, right), On: on, Lateral: j.Lateral}, where)
+	return filtered(&tree.Join{Kind: j.Kind, Left: p.pushDown(j.Left, left), Right: p.pushDown(j.Right, right), On: on, Lateral: j.Lateral}, where)
 }
 
 // implied carries comparisons of a column with constants over to the column that a join equates with it.
 // So a range of times on one side narrows the scan of the other too.
-func implied(conditions, on []tree.Expr, onOtherSide func(tree.Expr) bool) (carried []tree.Expr) {
+func (p *planner) implied(conditions, on []tree.Expr, onOtherSide func(tree.Expr) bool) (carried []tree.Expr) {
 	for _, e := range conditions {
 		from := comparedColumn(e)
+		if from == nil || !p.affords(0) {
+			continue
+		}
 		for _, link := range on {
 			sides, ok := tree.Called(link, "=")
-			for i := 0; ok && from != nil && i < 2 && len(carried) < maxMovedSize; i++ {
+			for i := 0; ok && i < 2 && len(carried) < tree.MaxGrownSize; i++ {
 				x, _ := sides[i].(*tree.Column)
 				y, _ := sides[1-i].(*tree.Column)
 				if x != nil && y != nil && *x == *from && x.Of == y.Of && onOtherSide(y) {
@@ -185,31 +190,13 @@ func among(keys []tree.Expr) func(int) tree.Expr {
 	}
 }
 
-// size counts an expression's parts. A subquery counts as too many to copy.
-func size(e tree.Expr) (n int) {
-	tree.Walk(e, func(e tree.Expr) {
-		if _, ok := e.(*tree.Subquery); ok {
-			n += maxMovedSize
-		}
-		n++
-	})
-	return n
-}
-
 // translate rewrites the conditions that can stand below a node. source gives what a column is there, or nil.
-func translate(where []tree.Expr, source func(column int) tree.Expr) (below, stay []tree.Expr) {
+func (p *planner) translate(where []tree.Expr, source func(column int) tree.Expr) (below, stay []tree.Expr) {
 	for _, e := range where {
-		grown := 0
-		moved := tree.MapColumns(e, func(c *tree.Column) tree.Expr {
-			from := source(c.Index)
-			if from == nil || grown > maxMovedSize {
-				grown = maxMovedSize + 1
-				return c
-			}
-			grown += size(from) - 1
-			return from
-		})
-		if grown == 0 || grown <= maxMovedSize && size(moved) <= maxMovedSize {
+		if !p.affords(0) {
+			return nil, where
+		}
+		if moved, ok := tree.Substitute(e, source); ok {
 			below = append(below, moved)
 		} else {
 			stay = append(stay, e)

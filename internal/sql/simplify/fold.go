@@ -1,7 +1,6 @@
 package simplify
 
 import (
-	"context"
 	"slices"
 
 	"github.com/shardline/shardline/internal/sql/function"
@@ -9,20 +8,16 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// maxFoldedBytes bounds the constants that one statement makes, which no budget counts. Later ones are left to be computed as they are needed.
-const maxFoldedBytes = 64 << 20
-
 // folder computes what depends on no row. A call that fails stays as it is.
 type folder struct {
-	ctx      context.Context
-	settings *value.Settings
-	params   []value.Value
+	*planner
+	params []value.Value
 	// stable is set for the last pass, which also computes calls such as now(). PostgreSQL leaves those until it runs,
 	// so their errors wait for a row, and their results spare no other operand from being computed.
 	stable bool
 
-	made, failures int
-	err            error // the first that PostgreSQL would raise while planning
+	failures int
+	err      error // the first that PostgreSQL would raise while planning
 }
 
 func (f *folder) node(n tree.Node) tree.Node {
@@ -50,6 +45,9 @@ func isVariable(e tree.Expr) bool {
 }
 
 func (f *folder) expr(e tree.Expr) tree.Expr {
+	if !f.affords(0) {
+		return e
+	}
 	failures := f.failures
 	if _, isSubquery := e.(*tree.Subquery); f.stable && !isSubquery {
 		if e = tree.MapOperands(e, f.expr); slices.ContainsFunc(tree.Operands(e), isVariable) {
@@ -104,12 +102,14 @@ func (f *folder) call(c *tree.Call) tree.Expr {
 			return c
 		}
 	}
-	if c.Func.Stable && !f.stable || c.Func.Eval == nil && c.Func.NewEval == nil || f.made > maxFoldedBytes || f.ctx.Err() != nil {
+	if c.Func.Stable && !f.stable || c.Func.Eval == nil && c.Func.NewEval == nil {
 		return c
 	}
 	v, err := c.Func.Body()(f.settings, args)
 	if err == nil {
-		f.made += v.Bytes()
+		if c.Type().IsLong() && !f.affords(v.Bytes()) {
+			return c
+		}
 		return &tree.Const{Value: v, Of: c.Type()}
 	}
 	if f.failures++; f.err == nil && !f.stable {
@@ -128,13 +128,22 @@ func (f *folder) quantified(q *tree.Quantified) tree.Expr {
 		return &tree.Const{Of: value.Bool}
 	}
 	var tests []tree.Expr
+	bytes := 2 * tree.PartBytes * len(array.Array())
+	if !f.affords(bytes) {
+		return q
+	}
+	defer f.settings.Give(bytes)
 	for _, element := range array.Array() {
 		tests = append(tests, &tree.Call{Func: q.Op, Args: []tree.Expr{q.Left, &tree.Const{Value: element, Of: q.Op.Params[1]}}})
 	}
+	join := function.Or
 	if q.All {
-		return f.expr(function.And(tests...))
+		join = function.And
 	}
-	return f.expr(function.Or(tests...))
+	if folded := f.expr(join(tests...)); !isVariable(folded) {
+		return folded
+	}
+	return q
 }
 
 // connective folds AND or OR, and takes in the arguments of others of its kind.

@@ -15,16 +15,33 @@ func Tree(ctx context.Context, root tree.Node, settings *value.Settings, params 
 	if with, ok := root.(*tree.With); ok {
 		root = inline(with)
 	}
-	f := folder{ctx: ctx, settings: settings, params: params}
-	root = pruneAll(pushDown(f.node(root), nil))
+	own := *settings
+	own.Interrupt = ctx.Err
+	p := &planner{settings: &own}
+	f := folder{planner: p, params: params}
+	root = p.pruneAll(p.pushDown(f.node(root), nil))
 	f.err = nil // a constant that failed in a column that is now gone does not count
 	root = f.node(root)
 	f.stable = true
 	root = f.node(root)
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	if !p.affords(0) {
+		return nil, p.stopped
 	}
 	return root, f.err
+}
+
+// planner holds the passes to the statement's limits. Once it has stopped, each leaves the tree as it is.
+type planner struct {
+	settings *value.Settings
+	stopped  error
+}
+
+// affords takes so many bytes for the plan, and reports whether to go on.
+func (p *planner) affords(bytes int) bool {
+	if p.stopped == nil {
+		p.stopped = p.settings.Take(bytes)
+	}
+	return p.stopped == nil
 }
 
 // inline puts each query of WITH that is read once in the place where it is read, and drops those that are never read.

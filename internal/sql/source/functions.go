@@ -65,6 +65,7 @@ type call struct {
 	start, end int64
 	args       []value.Value // after the first three
 	out        *Sink
+	page       value.Account // for the answer in use
 }
 
 func (s *Snapshot) open(ctx context.Context, f tableFunction, args []value.Value) (tree.Rows, error) {
@@ -78,7 +79,8 @@ func (s *Snapshot) open(ctx context.Context, f tableFunction, args []value.Value
 			return nil
 		}
 		for _, within := range s.spellings.Selectors() {
-			c := &call{ctx: ctx, client: s.Client, scope: s.scope(start, end), start: start, end: end, args: args[3:], out: out}
+			c := &call{ctx: ctx, client: s.Client, scope: s.scope(start, end), start: start, end: end, args: args[3:], out: out, page: value.Account{Of: s.Memory}}
+			defer c.page.Close()
 			c.scope.Selectors, c.scope.Within = []string{args[0].Text()}, within
 			if err := f.run(c); err != nil {
 				return err
@@ -126,6 +128,9 @@ func (c *call) lttb() error {
 		return value.Errorf(value.InvalidParameterValue, "lttb needs at least %d points", fewest)
 	}
 	for page, err := range c.client.ChartPages(c.ctx, &client.ChartRequest{Scope: c.scope, Points: points}) {
+		if err == nil {
+			err = c.page.Hold(chartBytes(page))
+		}
 		if err != nil {
 			return err
 		}
@@ -162,7 +167,7 @@ func (c *call) episodes() error {
 }
 
 func (c *call) addSpans(req *client.StatesRequest, wanted func(*client.Timeline, int) bool) error {
-	return eachTimeline(c.client.StatesPages(c.ctx, req), func(line *client.Timeline) error {
+	return c.eachTimeline(c.client.StatesPages(c.ctx, req), func(line *client.Timeline) error {
 		add := c.rowsOf(line.Series)
 		for i, start := range line.Start {
 			if !wanted(line, i) {
@@ -178,8 +183,11 @@ func (c *call) addSpans(req *client.StatesRequest, wanted func(*client.Timeline,
 	})
 }
 
-func eachTimeline(pages iter.Seq2[*client.States, error], visit func(*client.Timeline) error) error {
+func (c *call) eachTimeline(pages iter.Seq2[*client.States, error], visit func(*client.Timeline) error) error {
 	for page, err := range pages {
+		if err == nil {
+			err = c.page.Hold(statesBytes(page))
+		}
 		for i := 0; err == nil && i < len(page.Series); i++ {
 			err = visit(&page.Series[i])
 		}

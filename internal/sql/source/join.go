@@ -85,6 +85,9 @@ func (j *joiner) join(labels map[string]string, fields []client.Points) error {
 				c.at++
 			}
 			if c.at < len(c.T) && c.T[c.at] == t {
+				if c.Text != nil {
+					j.out.textBytes += len(c.Text[c.at])
+				}
 				for _, place := range c.places {
 					row[place] = pointValue(&c.Points, c.at)
 				}

@@ -22,17 +22,14 @@ func (p *page) reset(room int) {
 
 // add copies a piece of a series, and reports whether the page is still within its room. One row always is.
 func (p *page) add(device series.Device, piece client.Points) (fits bool, _ error) {
-	const pointBytes, textBytes, seriesBytes = 16, 8, 512
-	bytes := pointBytes * len(piece.T)
-	for _, text := range piece.Text {
-		bytes += textBytes + len(text)
-	}
+	const fieldBytes = 512
+	bytes := pointsBytes(piece)
 	if p.bytes == 0 {
 		p.firstTime = piece.T[0]
 	}
 	fields := p.devices[device]
 	if len(fields) == 0 || MemberOf(fields[len(fields)-1].Series) != MemberOf(piece.Series) {
-		fields, bytes = append(fields, client.Points{Series: piece.Series}), bytes+seriesBytes+len(device)
+		fields, bytes = append(fields, client.Points{Series: piece.Series}), bytes+fieldBytes+len(device)
 		p.devices[device] = fields
 	}
 	if err := p.memory.Take(bytes); err != nil {

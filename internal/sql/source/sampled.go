@@ -69,11 +69,11 @@ func (c *call) sampleSteps(first int64, steps, step uint64, hold time.Duration) 
 	req := &client.StatesRequest{Scope: c.scope, Hold: hold}
 	req.Start, req.End = client.Nanos(first), client.Nanos(at(steps-1)+1)
 	if steps == 1 {
-		return eachTimeline(c.client.StatesPages(c.ctx, req), visit)
+		return c.eachTimeline(c.client.StatesPages(c.ctx, req), visit)
 	}
 	states, err := c.client.States(c.ctx, req)
 	if !errors.Is(err, client.OverBudget) {
-		return eachTimeline(func(yield func(*client.States, error) bool) { yield(states, err) }, visit)
+		return c.eachTimeline(func(yield func(*client.States, error) bool) { yield(states, err) }, visit)
 	}
 	if err := c.sampleSteps(first, steps/2, step, hold); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sql/tree"
+	"github.com/shardline/shardline/internal/sql/value"
 )
 
 const (
@@ -49,12 +50,17 @@ type scan struct {
 }
 
 func newScan(t *Table, columns []int, out *Sink) *scan {
-	s := &scan{Table: t, fields: t.Fields(), page: page{memory: t.Snapshot.Memory}, room: max(1, t.Snapshot.PageBytes/8)}
+	s := &scan{Table: t, fields: t.Fields(), page: page{memory: t.Snapshot.Memory}, room: t.Snapshot.pageRoom(t.Snapshot.PageBytes / 8)}
 	if t.Required != nil {
 		s.fields = slices.DeleteFunc(s.fields, func(c int) bool { return !slices.Contains(t.Required, c) && !slices.Contains(columns, c) })
 	}
 	s.joiner = newJoiner(t, s.fields, columns, out)
 	return s
+}
+
+// pageRoom is at most what is wanted.
+func (s *Snapshot) pageRoom(wanted int) int {
+	return max(1, min(wanted, s.PageBytes, s.Memory.PageBytes()))
 }
 
 // export calls take with each piece of the fields that are read, until that returns false.
@@ -82,7 +88,12 @@ func (s *scan) export(ctx context.Context, scope client.Scope, take func(*client
 
 // streamOneField is the one scan that hands over rows while its export is open. It pauses that whenever its reader does.
 func (s *scan) streamOneField(ctx context.Context) error {
+	held := value.Account{Of: s.Snapshot.Memory}
+	defer held.Close()
 	_, err := s.export(ctx, s.Scope(s.fields), func(e *client.Export, points client.Points) (bool, error) {
+		if err := held.Hold(pointsBytes(points)); err != nil {
+			return false, err
+		}
 		paused := make(chan struct{})
 		idle := time.AfterFunc(s.Snapshot.Patience, func() {
 			defer close(paused)
@@ -116,7 +127,7 @@ func (s *scan) joinFields(ctx context.Context) error {
 		return err
 	}
 	for after, most := map[string]string(nil), firstDevices; ; most = laterDevices {
-		list, err := s.listDevices(ctx, s.fields, most, after)
+		list, err := s.listDevices(ctx, s.fields, max(sampleDevices, min(most, s.Snapshot.Memory.PageBytes()/listedDeviceBytes)), after)
 		if err != nil || len(list.Devices) == 0 {
 			return err
 		}
@@ -214,7 +225,7 @@ func (s *scan) readPage(ctx context.Context, scope client.Scope, wanted map[seri
 	if !whole {
 		return false, err
 	}
-	s.room = min(2*s.room, s.Snapshot.PageBytes)
+	s.room = s.Snapshot.pageRoom(2 * s.room)
 	for _, device := range slices.Sorted(maps.Keys(s.page.devices)) {
 		fields := s.page.devices[device]
 		if err := s.join(fields[0].Labels, fields); err != nil {

@@ -14,17 +14,11 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/query/plan"
 	"github.com/shardline/shardline/internal/sql/tree"
+	"github.com/shardline/shardline/internal/sql/value"
 )
 
 // Schema is the one that has the tables.
 const Schema = "public"
-
-// Memory is a budget that scans draw on.
-type Memory interface {
-	// Take fails if there is too little left.
-	Take(bytes int) error
-	Give(bytes int)
-}
 
 // Config says what a statement reads.
 type Config struct {
@@ -47,6 +41,7 @@ type Snapshot struct {
 	databases []string    // once they have been wanted
 	spellings plan.Filter // of the chosen database
 	tables    map[string]*Table
+	held      value.Account // for the tables
 	release   func()
 }
 
@@ -54,11 +49,14 @@ type Snapshot struct {
 func Open(cfg Config) *Snapshot {
 	cfg.PageBytes, cfg.Found = cmp.Or(cfg.PageBytes, 16<<20), cmp.Or(cfg.Found, new(atomic.Bool))
 	cfg.Patience = cmp.Or(cfg.Patience, time.Second/2)
-	return &Snapshot{Config: cfg, release: func() {}}
+	return &Snapshot{Config: cfg, held: value.Account{Of: cfg.Memory}, release: func() {}}
 }
 
 // Close lets the cluster forget the snapshot.
-func (s *Snapshot) Close() { s.release() }
+func (s *Snapshot) Close() {
+	s.release()
+	s.held.Close()
+}
 
 // Take fixes the snapshot, unless that has been done.
 func (s *Snapshot) Take(ctx context.Context) error {
@@ -66,6 +64,9 @@ func (s *Snapshot) Take(ctx context.Context) error {
 		return nil
 	}
 	chosen, measurements, err := s.choose(ctx)
+	if err == nil {
+		err = s.held.Take(schemaBytes(measurements))
+	}
 	if err != nil {
 		return err
 	}
@@ -127,5 +128,5 @@ func (s *Snapshot) Table(ctx context.Context, schema, name string) (tree.Table, 
 
 // scope has what all requests of a statement share.
 func (s *Snapshot) scope(start, end int64) client.Scope {
-	return client.Scope{Snapshot: s.token, Start: client.Nanos(start), End: client.Nanos(end), Timeout: chart.MaxTimeout}
+	return client.Scope{Snapshot: s.token, Start: client.Nanos(start), End: client.Nanos(end), Timeout: chart.MaxTimeout, PageBytes: s.Memory.PageBytes()}
 }

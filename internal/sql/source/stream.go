@@ -9,8 +9,11 @@ import (
 	"github.com/shardline/shardline/internal/sql/value"
 )
 
-// batchValues is about how many values a batch of rows has.
-const batchValues = 4 << 10
+// A batch of rows has about so many values, and stored text.
+const (
+	batchValues    = 4 << 10
+	batchTextBytes = 64 << 10
+)
 
 var errClosed = errors.New("no more rows are wanted")
 
@@ -21,17 +24,18 @@ type Sink struct {
 	rows   [][]value.Value
 	yield  func([][]value.Value, error) bool
 	closed bool
+	// textBytes is for whoever adds stored text to count it.
+	textBytes int
 }
 
 // Add returns the next row for the caller to fill, with every value NULL. After an error, return that and add no more.
 func (s *Sink) Add() ([]value.Value, error) {
-	if len(s.rows) == cap(s.rows) {
+	if len(s.rows) == cap(s.rows) || s.textBytes > batchTextBytes {
 		if err := s.Flush(); err != nil {
 			return nil, err
 		}
 	}
 	row := s.values[len(s.rows)*s.width:][:s.width:s.width]
-	clear(row)
 	s.rows = append(s.rows, row)
 	return row, nil
 }
@@ -39,7 +43,8 @@ func (s *Sink) Add() ([]value.Value, error) {
 // Flush hands over the rows so far. Call it before a long wait, as they may be all that the reader wants.
 func (s *Sink) Flush() error {
 	s.closed = s.closed || len(s.rows) > 0 && !s.yield(s.rows, nil)
-	if s.rows = s.rows[:0]; s.closed {
+	clear(s.values[:len(s.rows)*s.width])
+	if s.rows, s.textBytes = s.rows[:0], 0; s.closed {
 		return errClosed
 	}
 	return nil

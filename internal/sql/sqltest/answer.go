@@ -24,6 +24,8 @@ import (
 type Statement struct {
 	Text string
 	Zone string // by default UTC
+	// Memory is the budget with which Run runs it. The default is 256 MiB.
+	Memory int64
 	// Ordered says that the statement decides the order of its rows.
 	Ordered bool
 	// Loose says that it may pick among equal numbers, such as 0 and -0, or 1.0 and 1.00.
@@ -98,7 +100,9 @@ func Run(ctx context.Context, catalog tree.Catalog, s Statement, rewrites ...Rew
 	if err != nil {
 		return Answer{Err: err}
 	}
-	settings, budget := &value.Settings{Zone: zone, Now: time.Now().UnixMicro()}, exec.NewBudget(256<<20)
+	settings, budget := &value.Settings{Zone: zone, Now: time.Now().UnixMicro()}, exec.NewBudget(cmp.Or(s.Memory, 256<<20))
+	plan := &value.Account{Of: budget}
+	settings.Memory, settings.Interrupt = plan, ctx.Err
 	query, err := Bind(ctx, catalog, s.Text, settings)
 	for i := 0; i < len(rewrites) && err == nil; i++ {
 		query.Root, err = rewrites[i](ctx, query.Root, settings)
@@ -112,7 +116,8 @@ func Run(ctx context.Context, catalog tree.Catalog, s Statement, rewrites ...Rew
 		return Answer{Err: err}
 	}
 	a = read(ctx, rows, query.Columns, settings)
-	if rows.Close(); budget.Used() != 0 {
+	rows.Close()
+	if plan.Close(); budget.Used() != 0 {
 		a.Err = fmt.Errorf("the statement kept %d bytes of the budget", budget.Used())
 	}
 	return a

@@ -3,7 +3,6 @@ package sqltest_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,18 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/sql/sqltest"
 	"github.com/shardline/shardline/internal/sql/value"
 )
-
-func nested(open, inner, shut string, n int) string {
-	return strings.Repeat(open, n) + inner + strings.Repeat(shut, n)
-}
-
-func numbered(format string, n int) string {
-	var all strings.Builder
-	for i := range n {
-		fmt.Fprintf(&all, format, i, i+1)
-	}
-	return all.String()
-}
 
 // Without its bound or its guard, each of these would overflow the stack, or take time or memory that doubles with each level.
 func TestHugeStatementsEnd(t *testing.T) {
@@ -34,7 +21,7 @@ func TestHugeStatementsEnd(t *testing.T) {
 		want value.Code
 	}{
 		"long":                {"SELECT '" + strings.Repeat("a", 1<<20) + "'", value.ProgramLimitExceeded},
-		"parentheses":         {"SELECT " + nested("(", "1", ")", 200_000), tooComplex},
+		"parentheses":         {"SELECT " + sqltest.Nested("(", "1", ")", 200_000), tooComplex},
 		"open parentheses":    {strings.Repeat("(", 500_000), tooComplex},
 		"chain":               {"SELECT 1" + strings.Repeat("+1", 200_000), tooComplex},
 		"casts":               {"SELECT 1" + strings.Repeat("::int", 100_000), tooComplex},
@@ -44,19 +31,19 @@ func TestHugeStatementsEnd(t *testing.T) {
 		"joins":               {"SELECT FROM a" + strings.Repeat(" JOIN a", 50_000), tooComplex},
 		"tables":              {"SELECT FROM a" + strings.Repeat(", a", 50_000), tooComplex},
 		"columns":             {"SELECT " + strings.Repeat("*, ", 100_000) + "1 FROM scada", tooWide},
-		"doubling BETWEEN":    {"SELECT " + nested("(", "true", " BETWEEN false AND true)", 100), tooComplex},
-		"doubling CASE":       {"SELECT " + nested("CASE ", "1", " WHEN 1 THEN 1 WHEN 2 THEN 2 END", 100), tooComplex},
-		"doubling IN":         {"SELECT " + nested("(1, 1) IN (SELECT 1, 1 WHERE ", "true", ")", 50), tooComplex},
-		"doubling text":       {"SELECT " + nested("replace(", "'a'", ", 'a', 'aa')", 100), value.FeatureNotSupported},
-		"doubling digits":     {"SELECT * FROM " + nested("(SELECT x * x x FROM ", "(SELECT 9.0 x) q", ") q", 60), value.FeatureNotSupported},
-		"doubling conditions": {"SELECT * FROM " + nested("(SELECT power + power AS power FROM ", "scada", ") q", 100) + " WHERE power > 0", answered},
-		"doubling WITH":       {"WITH w0 AS (SELECT 1 x)" + numbered(", w%[2]d AS (SELECT a.x FROM w%[1]d a, w%[1]d b)", 100) + " TABLE w100", answered},
-		"correlated":          {"SELECT " + nested("(SELECT ", "s.power", " FROM scada WHERE time = s.time)", 100) + " FROM scada s", answered},
+		"doubling BETWEEN":    {"SELECT " + sqltest.Nested("(", "true", " BETWEEN false AND true)", 100), tooComplex},
+		"doubling CASE":       {"SELECT " + sqltest.Nested("CASE ", "1", " WHEN 1 THEN 1 WHEN 2 THEN 2 END", 100), tooComplex},
+		"doubling IN":         {"SELECT " + sqltest.Nested("(1, 1) IN (SELECT 1, 1 WHERE ", "true", ")", 50), tooComplex},
+		"doubling text":       {"SELECT " + sqltest.Nested("replace(", "'a'", ", 'a', 'aa')", 100), value.FeatureNotSupported},
+		"doubling digits":     {"SELECT * FROM " + sqltest.Nested("(SELECT x * x x FROM ", "(SELECT 9.0 x) q", ") q", 60), value.FeatureNotSupported},
+		"doubling conditions": {"SELECT * FROM " + sqltest.Nested("(SELECT power + power AS power FROM ", "scada", ") q", 100) + " WHERE power > 0", answered},
+		"doubling WITH":       {"WITH w0 AS (SELECT 1 x)" + sqltest.Numbered(", w%[2]d AS (SELECT a.x FROM w%[1]d a, w%[1]d b)", 100) + " TABLE w100", answered},
+		"correlated":          {"SELECT " + sqltest.Nested("(SELECT ", "s.power", " FROM scada WHERE time = s.time)", 100) + " FROM scada s", answered},
 		"signs":               {"SELECT 1 " + strings.Repeat("+-", 100_000), tooComplex},
-		"many windows":        {"SELECT " + numbered("rank() OVER (ORDER BY power + %d + %d), ", 1000) + "1 FROM scada", tooComplex},
-		"many joins":          {"SELECT count(*) FROM scada" + numbered(" JOIN scada t%d_%d USING (time)", 300) + " WHERE time > '2000-01-01'", answered},
-		"a fleet in IN":       {"SELECT * FROM scada WHERE turbine IN (" + numbered("'T%d-%d', ", 40_000) + "'')", answered},
-		"a fleet in OR":       {"SELECT * FROM scada WHERE " + numbered("turbine = 'T%d-%d' OR ", 10_000) + "false", answered},
+		"many windows":        {"SELECT " + sqltest.Numbered("rank() OVER (ORDER BY power + %d + %d), ", 1000) + "1 FROM scada", tooComplex},
+		"many joins":          {"SELECT count(*) FROM scada" + sqltest.Numbered(" JOIN scada t%d_%d USING (time)", 300) + " WHERE time > '2000-01-01'", answered},
+		"a fleet in IN":       {"SELECT * FROM scada WHERE turbine IN (" + sqltest.Numbered("'T%d-%d', ", 40_000) + "'')", answered},
+		"a fleet in OR":       {"SELECT * FROM scada WHERE " + sqltest.Numbered("turbine = 'T%d-%d' OR ", 10_000) + "false", answered},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if got := sqltest.Run(t.Context(), tables, sqltest.Statement{Text: c.text}); got.Code() != c.want {
@@ -66,7 +53,7 @@ func TestHugeStatementsEnd(t *testing.T) {
 	}
 }
 
-// FuzzStatement checks that any text gives rows or an error of SQL, and keeps no memory.
+// FuzzStatement checks that any text gives rows or an error of SQL, under a limit of memory and of time, and keeps no memory.
 func FuzzStatement(f *testing.F) {
 	for _, s := range slices.Concat(statementsIn(f, "answered.sql"), statementsIn(f, "refused.sql"), statementsIn(f, "failing.sql")) {
 		f.Add(s.Text)
@@ -75,11 +62,14 @@ func FuzzStatement(f *testing.F) {
 	tables := sqltest.Catalog{sqltest.Measurement("scada", 1, 6), sqltest.Measurement("mast", 2, 3), sqltest.Edges("edges", 1, 3)}
 	for g, i := sqltest.NewGenerator(1, tables[2]), 0; i < 100; i++ {
 		f.Add(g.Expression().Text)
+		if i%5 == 0 {
+			f.Add(g.Greedy().Text)
+		}
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 		defer cancel()
-		if got := sqltest.Run(ctx, tables, sqltest.Statement{Text: text}); got.Code() == value.InternalError && !errors.Is(got.Err, context.DeadlineExceeded) {
+		if got := sqltest.Run(ctx, tables, sqltest.Statement{Text: text, Memory: 16 << 20}); got.Code() == value.InternalError && !errors.Is(got.Err, context.DeadlineExceeded) {
 			t.Fatal(got.Err)
 		}
 	})

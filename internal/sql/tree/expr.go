@@ -211,3 +211,33 @@ func mapBindings(bindings []Binding, f func(Expr) Expr) []Binding {
 func Shift(e Expr, by int) Expr {
 	return MapColumns(e, func(c *Column) Expr { return &Column{c.Index + by, c.Of} })
 }
+
+// Size counts the parts of some expressions, without the queries in them.
+func Size(exprs ...Expr) int {
+	n := len(exprs)
+	for _, e := range exprs {
+		n += Size(Operands(e)...)
+	}
+	return n
+}
+
+// PartBytes is about the size of one part of an expression.
+const PartBytes = 64
+
+// MaxGrownSize bounds an expression into which others are copied. Without it, each step of a chain could double the plan.
+const MaxGrownSize = 200
+
+// Substitute replaces each column of e with what source gives. It fails if that is nil or has a subquery, or if e grows past MaxGrownSize.
+func Substitute(e Expr, source func(column int) Expr) (_ Expr, ok bool) {
+	grown := 0
+	moved := MapColumns(e, func(c *Column) Expr {
+		from := source(c.Index)
+		if from == nil || grown > MaxGrownSize || Has[*Subquery](from) {
+			grown = MaxGrownSize + 1
+			return c
+		}
+		grown += Size(from) - 1
+		return from
+	})
+	return moved, grown == 0 || grown <= MaxGrownSize && Size(moved) <= MaxGrownSize && !Has[*Subquery](moved)
+}

@@ -60,6 +60,8 @@ type Function struct {
 	Eval Body
 	// NewEval is set in place of Eval by a body that remembers something, such as a compiled pattern. Each use makes its own.
 	NewEval func() Body
+	// Inspects says that the body makes no text, and needs no room however large its arguments are.
+	Inspects bool
 
 	// NewState starts one group of an Aggregating function.
 	NewState func() State
@@ -93,7 +95,7 @@ type State interface {
 	// Add takes one row's arguments, and returns by how many bytes the state grew. It must not keep args.
 	Add(args []value.Value) (grown int, err error)
 	// Result may be called between additions.
-	Result() (value.Value, error)
+	Result(*value.Settings) (value.Value, error)
 }
 
 // Reversible is a State from which rows can leave, as a window's frame moves.
@@ -101,17 +103,6 @@ type Reversible interface {
 	State
 	// Remove undoes the Add of those arguments, exactly. If it cannot, it returns false, and the state is of no more use.
 	Remove(args []value.Value) bool
-}
-
-// Body returns a body of a scalar function for one use.
-func (f *Function) Body() Body {
-	switch {
-	case f.NewEval != nil:
-		return f.NewEval()
-	case f.Eval != nil:
-		return f.Eval
-	}
-	return func(*value.Settings, []value.Value) (value.Value, error) { return value.Null, f.Refusal() }
 }
 
 // Refusal is the error for a row that reaches a function with no body.

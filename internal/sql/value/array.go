@@ -49,8 +49,12 @@ func parseArray(t Type, text string, s *Settings) (Value, error) {
 	case rest == "}":
 		return NewArray(nil), nil
 	}
+	const mostGrowth = 40 // which only numbers such as 1e999 pass
 	var elements []Value
-	for {
+	for room := 1<<20 + mostGrowth*len(text); ; {
+		if err := s.Stopped(); err != nil {
+			return Null, err
+		}
 		element, quoted, after, ok := cutElement(strings.TrimLeft(rest, spaces))
 		if !ok {
 			return Null, malformed
@@ -62,7 +66,9 @@ func parseArray(t Type, text string, s *Settings) (Value, error) {
 				return Null, err
 			}
 		}
-		elements = append(elements, e)
+		if elements, room = append(elements, e), room-e.Bytes(); room < 0 {
+			return Null, Unsupported("an array that is so much larger than its text")
+		}
 		if after == "}" {
 			return NewArray(elements), nil
 		}

@@ -41,6 +41,9 @@ func NewObject(members map[string]string) Value {
 	return NewText(string(printed))
 }
 
+// maxJSONBytes bounds a document with numbers, as 1e999 is written out.
+const maxJSONBytes = 2 << 20
+
 func appendJSONB(dst []byte, document any) (_ []byte, err error) {
 	switch d := document.(type) {
 	case string:
@@ -49,6 +52,8 @@ func appendJSONB(dst []byte, document any) (_ []byte, err error) {
 		n, err := parseNumeric(string(d))
 		if err != nil {
 			return nil, err
+		} else if len(dst) > maxJSONBytes {
+			return nil, Unsupported("making jsonb of over %d bytes", maxJSONBytes)
 		}
 		return appendNumeric(dst, n.Numeric()), nil
 	case []any:

@@ -76,6 +76,9 @@ func CutName(s string) string {
 
 const spaces = " \t\n\r\v\f"
 
+// maxParsedBytes keeps the reading of one value short, as nothing can interrupt that. No literal or parameter is longer.
+const maxParsedBytes = 2 << 20
+
 // ParseText reads a text form. A form that PostgreSQL may know, and we do not, is FeatureNotSupported.
 func ParseText(t Type, text string, s *Settings) (Value, error) {
 	trimmed := strings.Trim(text, spaces)
@@ -89,6 +92,11 @@ func ParseText(t Type, text string, s *Settings) (Value, error) {
 			return Null, Unsupported(`a "char" beyond ASCII`)
 		}
 		return NewText(text[:min(1, len(text))]), nil
+	}
+	if len(trimmed) > maxParsedBytes {
+		return Null, Unsupported("input of type %s that has over %d bytes", t, maxParsedBytes)
+	}
+	switch t {
 	case Bool:
 		return parseBool(trimmed)
 	case Int2, Int4, Int8:
@@ -158,8 +166,9 @@ func parseName(t Type, text string, s *Settings) (Value, error) {
 		return NewInt(int64(oid)), nil
 	}
 	if t == Regtype {
+		name := strings.TrimPrefix(strings.ToLower(text), "pg_catalog.")
 		for known, d := range types {
-			if name := strings.TrimPrefix(strings.ToLower(text), "pg_catalog."); name == d.spelled || name == d.name && known != Char {
+			if name == d.spelled || name == d.name && known != Char {
 				return NewInt(int64(known)), nil
 			}
 		}

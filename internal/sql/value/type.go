@@ -172,3 +172,6 @@ type Column struct {
 	Name string
 	Type Type
 }
+
+// IsLong reports whether values of the type can be of any size.
+func (t Type) IsLong() bool { return t.Size() < 0 }
