@@ -52,15 +52,14 @@ The model found the first three, and testers the rest.
 - A shelved slice seemed to have points of a device that a split had taken, which then had a record in two groups. A record by name also showed in snapshots from before it came.
 - The marker ignored a kind of the field that had left the index.
 - A group that began its record just after a move gave one to the series that had left, and its backups failed.
-- The marker ended the very points that it stood for, once those were loaded again. A span of several points now counts as undone if the series has points in it again. By the bounds of runs, that can be wrong for a sparse archive that lies around it.
+- The marker ended the very points that it stood for, once those were loaded again. We then took a span for undone if the series had any point in it again, which let a single point hold across it all.
 - A group that release 0.7.0 had restored had no expiry of its own, so rules erased 271 of 271 final means at the upgrade.
 - We then counted all time before a former cut-off as lost. One lifted rule for another measurement kept 71 of 100 days from getting statistics, and those points later expired.
   That guess now only keeps results from being erased. Its cost is that statistics of that time outlast a delete of their points.
 
 ## What it cannot do
 
-A series logs one value. Suppose that a rule is relaxed so far that this value lies in the kept time, and an older archive is loaded without that point. When the archive's last point before the new cut-off expires, it leaves no value.
-A second one would have to go through scans, backups and moves.
+A span has only its ends, so it cannot tell [which of its points are back](bugs/rename_to_longer_retention_keeps_ended_value.md).
 
 ## Going back
 

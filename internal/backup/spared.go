@@ -45,29 +45,34 @@ func (st *step) restoreSpared(ctx context.Context) error {
 	})
 }
 
-// sparedToMirror returns the value that each series of a share is to have, which may be none, given the images of both sides.
+// sparedToMirror returns the values that each series of a share is to have, or one that is none, given the images of both sides.
 func (m *matcher) sparedToMirror(had, wanted []*archive.Image) (all []retention.Spared) {
-	values := map[series.Series]retention.Value{}
+	values := map[series.Series]retention.Values{}
 	expires := len(m.req.Have.Edition.Retention)+len(m.req.Want.Edition.Retention) > 0
 	for _, image := range slices.Concat(had, wanted) {
 		for _, one := range slices.Concat(image.Spared, image.Due) {
-			values[one.Series] = retention.Value{}
+			values[one.Series] = nil
 		}
 		for i := 0; i < len(image.Series) && expires; i++ {
-			values[image.Series[i].Name] = retention.Value{}
+			values[image.Series[i].Name] = nil
 		}
 	}
 	for _, image := range wanted {
 		for _, one := range image.Spared {
-			values[one.Series] = one.Value
+			values[one.Series] = values[one.Series].With(one.Value, math.MinInt64)
 		}
 		for i := 0; i < len(image.Due) && m.req.Want.Edition.Expires(); i++ {
-			values[image.Due[i].Series] = image.Due[i].Value
+			due := image.Due[i]
+			values[due.Series] = values[due.Series].With(due.Value, due.Value.T+1)
 		}
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(values), series.Compare) {
-		if m.req.Share.has(name) {
-			all = append(all, retention.Spared{Series: name, Value: values[name]})
+		switch {
+		case !m.req.Share.has(name):
+		case len(values[name]) == 0:
+			all = append(all, retention.Spared{Series: name})
+		default:
+			all = retention.AppendSpared(all, name, values[name])
 		}
 	}
 	return all

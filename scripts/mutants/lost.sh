@@ -11,10 +11,10 @@ mutant lost-given-away storage/state/lost_unrecorded.go 'r.leaving() && !s.isHom
 mutant lost-stand-in storage/state/state.go 's.endOlderValues()' '' "${losing[@]}"
 mutant lost-unpurge storage/state/spared_keep.go 'from < before {' 'from < before && false {' ./internal/storage/state -run ThePurgeTimeHasPassed
 mutant lost-unspared storage/state/transfer_read.go 'if now.Index <= since {' 'if true {' ./internal/storage/state -run AMoveLearns
-mutant lost-reloaded storage/home/spared.go 'search.found.Has {' 'false {' ./internal/sim/promises -run ALongerRuleSpares
+mutant lost-several storage/state/spared.go 'len(values) > 1 && s.keepsLosses()' 'false' ./internal/sim/promises -run ACutOffGoesBackAndForth
 mutant lost-renaming storage/home/expire.go 'return len(t.Renames) > 0' 'return false' ./internal/sim/promises -run ADeadDeviceKeeps
 mutant lost-ends-stored storage/state/spared_kept_time.go 's.awaitReturn(last)' '_ = last' ./internal/storage/state -run InTheKeptTimeEndAStored
-mutant lost-keeps-written storage/state/spared.go 's.noteStoredAgain(r, found.Value)' '' ./internal/storage/state -run LeavesAWrittenMarker
+mutant lost-remnant storage/home/spared.go 'last.T < remnants[i].Last &&' 'false &&' ./internal/sim/promises -run AmongLostOnesHoldsNoFurther
 mutant lost-deleted storage/state/deleteplan.go 'rd.choosingLost = true' '' ./internal/storage/state -run OnlyLostPointsInItsRange
-mutant lost-ends-scanned query/scan/holds.go 'all[input].hasEnds' 'false' ./internal/sim/promises -run TestEachStretchOfLostPoints
-mutant lost-unspared storage/state/lost_unrecorded.go 'run.Unspared &&' 'false &&' ./internal/storage/state -run TheirTraceHasGone
+mutant lost-ends-scanned query/scan/holds.go 'len(all[input].ends) > 0' 'false' ./internal/sim/promises -run TestEachStretchOfLostPoints
+mutant lost-unspared-backup storage/state/lost_unrecorded.go 'run.Unspared &&' 'false &&' ./internal/storage/state -run TheirTraceHasGone

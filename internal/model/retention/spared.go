@@ -5,7 +5,7 @@ import "github.com/shardline/shardline/internal/model/series"
 //go:generate go tool msgp -file spared.go -o spared_gen.go -io=false -tests=false
 //msgp:vartuple Value Spared
 
-// Value is a series' last expired point. It still holds, but is no point any more. The zero Value is none.
+// Value is a point that was its series' last expired one. It still holds, but is no point any more. The zero Value is none.
 type Value struct {
 	Has  bool
 	T    int64
@@ -19,7 +19,7 @@ func (v Value) Within(first, last int64) bool { return v.Has && first <= v.T && 
 // Outlasts reports whether there is a value, and it is later than another if that is one.
 func (v Value) Outlasts(other Value) bool { return v.Has && (!other.Has || v.T > other.T) }
 
-// Spared is the Value of one series.
+// Spared is a Value of one series. In a list, those of a series follow each other by time.
 type Spared struct {
 	Series series.Series
 	Value  Value

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -13,9 +14,11 @@ func endsOf(s series.Series) series.Series {
 	return series.Series{Name: s.Name + series.StaleMark + series.StaleMark, Device: s.Device}
 }
 
-// AddEnds takes a group's ends, each list as one source that has come with the plan.
+// AddEnds takes a group's ends, and makes all those of a series one source that has come with the plan.
 func (all Sources) AddEnds(g *Group, lists []wire.Ends) {
 	for _, ends := range lists {
+		stored := all[ends.Series]
+		ends.T = slices.Compact(slices.Sorted(slices.Values(slices.Concat(stored.ends, ends.T))))
 		points := make(stitch.Points, len(ends.T)*stitch.PointBytes)
 		for i, t := range ends.T {
 			binary.LittleEndian.PutUint64(points[i*stitch.PointBytes:], uint64(t))
@@ -23,8 +26,7 @@ func (all Sources) AddEnds(g *Group, lists []wire.Ends) {
 		if n := len(ends.T); n > 0 {
 			name, segment := endsOf(ends.Series), &wire.Segment{First: ends.T[0], Last: ends.T[n-1], Count: int64(n), Loose: int32(n), Exact: true}
 			all[name] = Stored{Sources: []*Source{{Segment: segment, Plan: &wire.SeriesPlan{Series: name}, group: g, loose: points}}}
-			stored := all[ends.Series]
-			stored.hasEnds = true
+			stored.ends = ends.T
 			all[ends.Series] = stored
 		}
 	}

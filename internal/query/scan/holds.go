@@ -103,7 +103,7 @@ func (all Sources) enders(l *Line) (found []ender) {
 				found = append(found, ender{i, name, series.EndsAtSameTime(input, name)})
 			}
 		}
-		if all[input].hasEnds {
+		if len(all[input].ends) > 0 {
 			found = append(found, ender{input: i, name: endsOf(input)})
 		}
 	}

@@ -117,8 +117,10 @@ func (l *Lasts) before(last *derive.Carry, of Stored, t, hold int64) bool {
 		}
 		*last = q.Answer
 	}
-	if spared := of.spared; spared.Has && spared.T < t && (!last.Has || spared.T > last.T) {
-		*last = spared
+	for _, spared := range of.spared {
+		if spared.T < t && (!last.Has || spared.T > last.T) {
+			*last = spared
+		}
 	}
 	return true
 }

@@ -32,8 +32,8 @@ func (r *Request) Add(task wire.ScanTask, s *Span) {
 		if i < len(s.Carried) {
 			task.Feeds[i].Carry = wire.ScanCarryOf(s.Carried[i])
 		}
-		if spared := s.spared; i < len(spared) && spared[i].T >= s.First { // an export moves First on
-			task.Feeds[i].Spared = wire.ScanCarryOf(spared[i])
+		if i < len(s.spared) {
+			task.Feeds[i].SetSpared(sparedIn(s.spared[i], s.First, s.Last)) // an export moves First on
 		}
 		for _, source := range within(sources, s.First, s.Last) {
 			at := mention(&r.Sources, r.sources, source, func() wire.ScanSource { return r.describe(source) })

@@ -43,42 +43,40 @@ func (s *Source) likely(first, last int64) int64 {
 // Sources has what the plans say of each series.
 type Sources map[series.Series]Stored
 
-// Stored is one series' sources, in time order, and the value that retention has spared of it.
+// Stored is one series' sources, in time order, and the values that retention has spared of it.
 type Stored struct {
 	Sources []*Source
-	spared  derive.Carry
-	hasEnds bool // see AddEnds
+	spared  []derive.Carry
+	ends    []int64 // see AddEnds
 }
 
-// sparedIn returns the spared value, if its time lies in [first, last].
-func (s Stored) sparedIn(first, last int64) derive.Carry {
-	if s.spared.T < first || s.spared.T > last {
-		return derive.Carry{}
-	}
-	return s.spared
+// sparedIn returns those of some ascending values whose times lie in [first, last].
+func sparedIn(values []derive.Carry, first, last int64) []derive.Carry {
+	values = values[sort.Search(len(values), func(i int) bool { return values[i].T >= first }):]
+	return values[:sort.Search(len(values), func(i int) bool { return values[i].T > last })]
 }
 
 // ofInput returns what an input of a line reads. One that takes only a point at a row's very time has no spared value, which is no point.
 func (all Sources) ofInput(l *Line, input int) Stored {
 	stored := all[l.Inputs[input]]
 	if l.Item.origins[input].sameTime {
-		stored.spared = derive.Carry{}
+		stored.spared = nil
 	}
 	return stored
 }
 
-// AddSpared takes a group's spared values.
+// AddSpared takes a group's spared values, which must be for a later range than any added before.
 func (all Sources) AddSpared(values []retention.Spared) {
 	for _, one := range values {
 		stored := all[one.Series]
-		stored.spared = derive.Carry{Point: chart.Point{T: one.Value.T, V: one.Value.V}, Has: true}
+		stored.spared = append(stored.spared, derive.Carry{Point: chart.Point{T: one.Value.T, V: one.Value.V}, Has: true})
 		all[one.Series] = stored
 	}
 }
 
-// SparesAt reports whether any input of a line has its spared value at a time.
+// SparesAt reports whether any input of a line has a spared value at a time.
 func (all Sources) SparesAt(l *Line, t int64) bool {
-	return slices.ContainsFunc(l.Inputs, func(name series.Series) bool { return all[name].sparedIn(t, t).Has })
+	return slices.ContainsFunc(l.Inputs, func(name series.Series) bool { return len(sparedIn(all[name].spared, t, t)) > 0 })
 }
 
 // Add takes a group's plans, which must be for a later range than any added before.

@@ -27,10 +27,10 @@ type Span struct {
 	scatter.Sites
 	Line        *Line
 	First, Last int64
-	Carried     []derive.Carry // of each input, once Lasts has found them
-	sources     [][]*Source    // of each input, and then of each ender
-	spared      []derive.Carry // likewise, where the time of its spared value lies in the span
-	enders      []ender        // that have points in it
+	Carried     []derive.Carry   // of each input, once Lasts has found them
+	sources     [][]*Source      // of each input, and then of each ender
+	spared      [][]derive.Carry // likewise, the spared values whose times lie in the span
+	enders      []ender          // that have points in it
 }
 
 // Size returns about how many points the span reads, and about the most that it gives.
@@ -123,11 +123,11 @@ func (all Sources) span(l *Line, first, last int64) *Span {
 	s := &Span{Line: l, First: first, Last: last, sources: make([][]*Source, len(l.Inputs))}
 	for i := range l.Inputs {
 		stored := all.ofInput(l, i)
-		s.sources[i], s.spared = within(stored.Sources, first, last), append(s.spared, stored.sparedIn(first, last))
+		s.sources[i], s.spared = within(stored.Sources, first, last), append(s.spared, sparedIn(stored.spared, first, last))
 	}
 	for _, e := range all.enders(l) {
-		sources, spared := within(all[e.name].Sources, first, last), all[e.name].sparedIn(first, last)
-		if len(sources) > 0 || spared.Has {
+		sources, spared := within(all[e.name].Sources, first, last), sparedIn(all[e.name].spared, first, last)
+		if len(sources)+len(spared) > 0 {
 			s.sources, s.spared, s.enders = append(s.sources, sources), append(s.spared, spared), append(s.enders, e)
 		}
 	}
@@ -204,10 +204,10 @@ func (s *Span) Most() (points int64) {
 func (s *Span) MostStates() int64 {
 	it, points := s.Line.Item, int64(0)
 	if !it.Pointwise || len(it.Inputs) == 1 {
-		return 1 + s.Most()
+		return 1 + s.Most() + int64(len(slices.Concat(s.spared...)))
 	}
-	for _, sources := range s.sources {
-		points++ // its carry, or its spared value
+	for i, sources := range s.sources {
+		points += int64(1 + len(s.spared[i])) // with its carry
 		for _, source := range sources {
 			points += source.Count
 		}

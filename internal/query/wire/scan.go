@@ -102,9 +102,10 @@ type ScanFeed struct {
 	Carry   ScanCarry
 	Sources []uint32 // in time order, as indexes in Sources
 	// A feed that is no input's has these, as in a derive.Ended. It needs cluster.Version7.
-	Ends       int // that input
-	AtSameTime bool
-	Spared     ScanCarry // the point of a derive.Spared; it needs cluster.Version7
+	Ends        int // that input
+	AtSameTime  bool
+	Spared      ScanCarry   // the first point of a derive.Spared; it needs cluster.Version7
+	LaterSpared []ScanCarry // its others; they need cluster.Version8
 }
 
 // ScanCarry is a derive.Carry.

@@ -105,3 +105,14 @@ func (p *ScanProgram) TextTests(shared selector.Searches) map[int]*derive.TextTe
 	}
 	return byInput
 }
+
+// SetSpared takes the points of a derive.Spared.
+func (f *ScanFeed) SetSpared(points []derive.Carry) {
+	for i, p := range points {
+		if i == 0 {
+			f.Spared = ScanCarryOf(p)
+		} else {
+			f.LaterSpared = append(f.LaterSpared, ScanCarryOf(p))
+		}
+	}
+}

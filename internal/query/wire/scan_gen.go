@@ -159,8 +159,8 @@ func (z ScanCarry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScanFeed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Carry.T)
@@ -177,6 +177,14 @@ func (z *ScanFeed) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Spared.T)
 	o = msgp.AppendFloat64(o, z.Spared.V)
 	o = msgp.AppendBool(o, z.Spared.Has)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LaterSpared)))
+	for za0002 := range z.LaterSpared {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendInt64(o, z.LaterSpared[za0002].T)
+		o = msgp.AppendFloat64(o, z.LaterSpared[za0002].V)
+		o = msgp.AppendBool(o, z.LaterSpared[za0002].Has)
+	}
 	return
 }
 
@@ -310,6 +318,61 @@ func (z *ScanFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LaterSpared")
+			return
+		}
+		if cap(z.LaterSpared) >= int(zb0005) {
+			z.LaterSpared = (z.LaterSpared)[:zb0005]
+		} else {
+			z.LaterSpared = make([]ScanCarry, zb0005)
+		}
+		for za0002 := range z.LaterSpared {
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LaterSpared", za0002)
+				return
+			}
+			for zb0006 > 0 {
+				z.LaterSpared[za0002].T, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LaterSpared", za0002, "T")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.LaterSpared[za0002].V, bts, err = msgp.ReadFloat64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LaterSpared", za0002, "V")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.LaterSpared[za0002].Has, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "LaterSpared", za0002, "Has")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -324,7 +387,7 @@ func (z *ScanFeed) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ScanFeed) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize
+	s = 1 + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Sources) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.LaterSpared) * (9 + msgp.Int64Size + msgp.Float64Size + msgp.BoolSize))
 	return
 }
 

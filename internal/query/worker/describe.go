@@ -218,12 +218,14 @@ func (d *describer) encode() []byte {
 	return data
 }
 
-// addSpared lists a series' spared value, and bills it.
+// addSpared lists a series' spared values, and bills them.
 func (d *describer) addSpared(view *home.View) {
-	value := view.Expired.Value
-	value.Text = ""
-	d.plan.Spared = append(d.plan.Spared, retention.Spared{Series: view.Series, Value: value})
+	for _, value := range view.Expired.Values {
+		value.Text = ""
+		d.plan.Spared = append(d.plan.Spared, retention.Spared{Series: view.Series, Value: value})
+	}
 	b := wire.ScanBill(&wire.SeriesPlan{Series: view.Series})
+	b.Bytes *= int64(len(view.Expired.Values))
 	d.plan.Bill.Add(b)
 	d.bytes += b.Bytes
 }

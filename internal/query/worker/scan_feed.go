@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/derive"
 	"github.com/shardline/shardline/internal/sampling/sample"
@@ -76,7 +77,10 @@ func (s *pointStream) feed(t *scanTask, input int) *feed {
 	f.task, f.sources, f.at, f.end = t, t.Feeds[input].Sources, 0, 0
 	f.spared = nil
 	if spared := t.Feeds[input].Spared.Derive(); spared.Has {
-		f.spared = &derive.Spared{Source: f, Point: spared.Point}
+		f.spared = &derive.Spared{Source: f, Points: []chart.Point{spared.Point}}
+		for _, later := range t.Feeds[input].LaterSpared {
+			f.spared.Points = append(f.spared.Points, later.Derive().Point)
+		}
 	}
 	return f
 }
@@ -106,7 +110,7 @@ func (s *pointStream) release() {
 // feed is the derive.Source of one input. A failure ends it, and is left in its task.
 type feed struct {
 	task      *scanTask
-	spared    *derive.Spared // nil unless the span has its series' spared value
+	spared    *derive.Spared // nil unless the span has a spared value of its series
 	sources   []uint32       // that it has not begun
 	part      sample.Part    // of the source at hand
 	at, end   int

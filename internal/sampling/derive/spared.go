@@ -6,16 +6,16 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
-// Spared is a Source with one more point, which has expired. Its value holds like any other, but a Stream that has been
-// told of it gives the result no point for it.
+// Spared is a Source with a few more points, which have expired. Their values hold like any other, but a Stream that has been
+// told of it gives the result no points for them.
 type Spared struct {
 	Source Source
-	Point  chart.Point
+	Points []chart.Point // by time
 
-	rest     cursor // only its block is used
-	begun    bool
-	given    bool
-	replaced bool // the Source has a point at that time itself
+	rest   cursor // only its block is used
+	begun  bool
+	passed int     // of the Points
+	given  []int64 // the times of those among them at which the Source has no point itself
 }
 
 // Next implements Source.
@@ -25,25 +25,25 @@ func (s *Spared) Next() (t []int64, v []float64) {
 	}
 	s.rest.load()
 	n := len(s.rest.t)
-	if !s.given {
-		at, found := slices.BinarySearch(s.rest.t, s.Point.T)
-		switch {
-		case found:
-			s.given, s.replaced = true, true
-		case at == 0:
-			s.given = true
-			return []int64{s.Point.T}, []float64{s.Point.V}
-		default:
-			n = at
+	for _, p := range s.Points[s.passed:] {
+		at, found := slices.BinarySearch(s.rest.t, p.T)
+		if found {
+			s.passed++
+			continue
 		}
+		if n = at; at == 0 {
+			s.passed, s.given = s.passed+1, append(s.given, p.T)
+			return []int64{p.T}, []float64{p.V}
+		}
+		break
 	}
 	t, v = s.rest.t[:n], s.rest.v[:n]
 	s.rest.pass(n)
 	return t, v
 }
 
-// isAt reports whether it has given its point for a time.
-func (s *Spared) isAt(t int64) bool { return s != nil && s.given && !s.replaced && s.Point.T == t }
+// isAt reports whether it has given one of its Points for a time.
+func (s *Spared) isAt(t int64) bool { return s != nil && slices.Contains(s.given, t) }
 
 // Hide follows Reset. It says that an input's source is a Spared, or reads one.
 func (s *Stream) Hide(input int, spared *Spared) { s.cursors[input].spared = spared }
@@ -56,9 +56,10 @@ func (s *Stream) hiddenRows(rows []int64) (places []int) {
 		if c.spared == nil || !c.drives {
 			continue
 		}
-		t := c.spared.Point.T
-		if place, found := slices.BinarySearch(rows, t); found && !s.hasPointAt(t) {
-			places = append(places, place)
+		for _, t := range c.spared.given {
+			if place, found := slices.BinarySearch(rows, t); found && !s.hasPointAt(t) {
+				places = append(places, place)
+			}
 		}
 	}
 	return places

@@ -4,13 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -305,48 +303,4 @@ func TestADeadDeviceKeepsItsValuesUntilARenameEnds(t *testing.T) {
 		record(true)
 		s.check()
 	})
-}
-
-// The flags of slots 4 and 12 have expired, and that time is kept again.
-func TestEachStretchOfLostPointsEndsTheValueThatIsStoredBeforeIt(t *testing.T) {
-	t.Parallel()
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateShape(seed, inOneWindow, func(r *rig) {
-			s, flag := newSparing(r), fieldOf(0, "flag")
-			s.flagBesidePower(4, 12, 18, 22)
-			s.setRule("flag", 20)
-			s.setRule("flag", 0)
-			s.send([]reading{{flag, spareSlot(1), "7"}, {flag, spareSlot(8), "8"}})
-			if seed%2 == 0 {
-				s.sealVia(s.Any())
-			}
-			want := []string{stateLine(flag, spareSlot(1), spareSlot(4), "7"), stateLine(flag, spareSlot(8), spareSlot(12), "8")}
-			for i, from := range []int{0, 6, 13} {
-				got, _, err := r.heldStates("", spareSlot(from), spareSlot(from), spareSlot(17))
-				r.Must(err)
-				r.Must(sameLines("the states", got, want[i:]))
-			}
-		})
-	})
-}
-
-func TestAnOlderArchiveLeavesAValueBeforeALoggedOne(t *testing.T) {
-	t.Parallel()
-	var shown error
-	result := simulateShape(2, inOneWindow, func(r *rig) {
-		s := newSparing(r)
-		s.flagBesidePower(12)
-		s.setRule("flag", 20)
-		s.setRule("flag", 0)
-		s.store(reading{fieldOf(0, "flag"), spareSlot(1), "7"})
-		s.setRule("flag", 6)
-		got, _, err := r.heldStates("", spareSlot(6), spareSlot(6), spareSlot(spareSlots))
-		r.Must(err)
-		shown = sameLines("the states", got, s.model.states(spareSlot(6), spareSlot(spareSlots)))
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	lacking := sameLines("the states", nil, []string{stateLine(fieldOf(0, "flag"), spareSlot(6), spareSlot(12), "7")})
-	knownbug.Expect(t, "longer_retention_after_reload_loses_held_value", shown, regexp.QuoteMeta(lacking.Error()))
 }

@@ -162,7 +162,9 @@ func (s *Service) countSpared(ctx context.Context, group cluster.GroupID, index 
 	views := slices.DeleteFunc(reading.Views, func(v View) bool { return v.Expired == nil || series.IsStale(v.Series.Name) })
 	_ = s.findSpared(ctx, group, index, views, nil)
 	for _, v := range views {
-		if isUnread(v) || v.Expired.Value.Within(sel.First, sel.Last) {
+		if n := int64(len(v.Expired.Values.Within(sel.First, sel.Last))); n > 0 {
+			count += n
+		} else if isUnread(v) {
 			count++
 		}
 	}

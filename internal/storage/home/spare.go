@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -136,7 +137,7 @@ func (r *replica) logSomeSpared(ctx context.Context, ids []uint32, wanted narrow
 	unread := r.svc.findSpared(limited, r.group, entry.Checked, views, wanted)
 	for i, v := range views {
 		if !isUnread(v) {
-			entry.Found = append(entry.Found, state.Found{Series: v.ID, Before: cutoffs[i], Value: v.Expired.Value})
+			entry.Found = append(entry.Found, state.Found{Series: v.ID, Before: cutoffs[i], Value: v.Expired.ToLog()})
 		}
 	}
 	if len(entry.Found) == 0 {
@@ -201,7 +202,7 @@ func (r *replica) bestow(ctx context.Context, entry *state.Bestow) error {
 	}
 	part := *entry
 	part.Lost = nil
-	for part.Values = range slices.Chunk(r.state.Unbestowed(entry), seriesPerSpare) {
+	for part.Values = range retention.ChunkSpared(r.state.Unbestowed(entry), seriesPerSpare) {
 		if err := r.logBestow(ctx, &part); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/leaders"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // Spared returns the spared values of some series, at a committed index. They are those whose times lie in the selection's span.
@@ -39,8 +40,8 @@ func (s *Service) sparedOf(ctx context.Context, group cluster.GroupID, index uin
 		return nil, err
 	}
 	for i := range views {
-		if e := views[i].Expired; e != nil && e.Value.Within(sel.First, sel.Last) {
-			all = append(all, retention.Spared{Series: views[i].Series, Value: e.Value})
+		if e := views[i].Expired; e != nil {
+			all = retention.AppendSpared(all, views[i].Series, e.Values.Within(sel.First, sel.Last))
 		}
 	}
 	return all, nil
@@ -85,7 +86,7 @@ func (s *Service) sparedStrings(ctx context.Context, group cluster.GroupID, inde
 	return long, err
 }
 
-// finishSpared leaves an Expired only in those views whose spared values lie in the span.
+// finishSpared leaves the views only those spared values that lie in the span, and completes their ends.
 func (s *Service) finishSpared(ctx context.Context, group cluster.GroupID, index uint64, sel *Selection, views []View,
 	offCore func(ctx context.Context, wait func() error) error,
 ) error {
@@ -95,15 +96,28 @@ func (s *Service) finishSpared(ctx context.Context, group cluster.GroupID, index
 		}
 	}
 	for i := range views {
-		switch e := views[i].Expired; {
-		case e == nil:
-		case !e.Value.Within(sel.First, sel.Last):
+		e := views[i].Expired
+		if e == nil {
+			continue
+		}
+		if e.Values = e.Values.Within(sel.First, sel.Last); len(e.Values) == 0 {
 			views[i].Expired = nil
-		case sel.Twins[e.Value.Text] != 0:
-			e.Value.V = sel.Twins[e.Value.Text]
+		}
+		for k, v := range e.Values { // which are the view's own
+			if twin := sel.Twins[v.Text]; twin != 0 {
+				e.Values[k].V = twin
+			}
 		}
 	}
-	return nil
+	r, err := s.reader(group)
+	if err != nil || !sel.Enders {
+		return err
+	}
+	remnants, err := r.state.Remnants(index, sel, views)
+	if len(remnants) == 0 {
+		return err
+	}
+	return offCore(ctx, func() error { return s.endRemnants(ctx, group, index, remnants) })
 }
 
 func isUnread(v View) bool { return v.Expired != nil && v.Expired.Unread() }
@@ -156,9 +170,6 @@ func (s *Service) readExpired(ctx context.Context, group cluster.GroupID, index 
 			value.Text, err = s.spellExpired(ctx, group, index, search.of.ID, value)
 			value.V = spell.Code(value.Text)
 		}
-		if err == nil && value.Has && search.of.Expired.Value.Within(sel.Last+1, math.MaxInt64) {
-			err = s.dropIfStored(ctx, group, index, search.of)
-		}
 		if err != nil {
 			failure = cmp.Or(failure, err)
 			continue
@@ -168,18 +179,30 @@ func (s *Service) readExpired(ctx context.Context, group cluster.GroupID, index 
 	return failure
 }
 
-// dropIfStored takes from a view a logged value in the kept time, if its point has been stored again since the cut-off went back.
-func (s *Service) dropIfStored(ctx context.Context, group cluster.GroupID, index uint64, of *View) error {
-	t := of.Expired.Value.T
-	reading, err := s.Read(ctx, group, index, &Selection{IDs: []uint32{of.ID}, First: t, Last: t, Expired: true})
-	if err != nil {
-		return err
+// endRemnants adds the end of each to its view.
+func (s *Service) endRemnants(ctx context.Context, group cluster.GroupID, index uint64, remnants []state.Remnant) error {
+	searches := make([]*lastSearch, len(remnants))
+	for i, one := range remnants {
+		reading, err := s.Read(ctx, group, index, &Selection{IDs: []uint32{one.View.ID}, First: one.First, Last: one.Last, Expired: true, OnlyLast: true})
+		if err != nil {
+			return err
+		}
+		searches[i] = newLastSearch(one.View, &reading.Views[0], one.Last)
 	}
-	search := newLastSearch(of, &reading.Views[0], t)
-	if s.searchLasts(ctx, []*lastSearch{search}); search.found.Has {
-		of.Expired.Value = retention.Value{}
+	s.searchLasts(ctx, searches)
+	for i, search := range searches {
+		if search.err != nil {
+			return search.err
+		}
+		last := search.found
+		if remnants[i].Logged.Outlasts(last) {
+			last = remnants[i].Logged
+		}
+		if at, known := slices.BinarySearch(search.of.Ends, last.T+1); last.Has && last.T < remnants[i].Last && !known {
+			search.of.Ends = slices.Insert(slices.Clip(search.of.Ends), at, last.T+1)
+		}
 	}
-	return search.err
+	return nil
 }
 
 func (s *Service) spellExpired(ctx context.Context, group cluster.GroupID, index uint64, id uint32, of retention.Value) (text string, _ error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/model/spell"
 	"github.com/shardline/shardline/internal/storage/head"
@@ -99,7 +98,7 @@ func (p *pageCopy) align(ctx context.Context, whole bool) error {
 	all := make([]state.Aligned, len(p.page.Series))
 	for i := range all {
 		if all[i] = p.page.Series[i].Aligned; whole {
-			all[i].Erased, all[i].Unspared, all[i].Whole = nil, retention.Value{}, true
+			all[i].Erased, all[i].Unspared, all[i].Whole = nil, nil, true
 		}
 	}
 	if all = p.state.Unaligned(all, p.first && !whole); len(all) == 0 {

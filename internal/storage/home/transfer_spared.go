@@ -30,8 +30,8 @@ func (r *replica) sparedSince(ctx context.Context, leaving []state.Leaving, sinc
 	})
 	var all []retention.Spared
 	for _, v := range reading.Views {
-		if v.Expired != nil && v.Expired.Value.Has && (!isUnread(v) || v.Expired.Value.T <= v.Expired.Last) {
-			all = append(all, retention.Spared{Series: v.Series, Value: v.Expired.Value})
+		if v.Expired != nil {
+			all = retention.AppendSpared(all, v.Series, v.Expired.Values)
 		}
 	}
 	return all, err

@@ -92,7 +92,7 @@ func (c *Client) Bestow(ctx context.Context, entry state.Bestow, since cluster.C
 			req.Entry.Awaited = since[g] + 1
 		}
 		req.Entry.Lost = nil
-		for req.Entry.Values = range slices.Chunk(byGroup[g], valuesPerCall) {
+		for req.Entry.Values = range retention.ChunkSpared(byGroup[g], valuesPerCall) {
 			if _, err := route.Call(ctx, c.Router, req.Group, BestowMethod, &req); err != nil {
 				return err
 			}

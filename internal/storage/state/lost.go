@@ -47,7 +47,6 @@ type losses struct {
 	byID      histories[loss] // the present one of each series, after any earlier ones that a readable index needs
 	forgotten map[series.Series]forgottenLoss
 	unnamed   unnamedLoss
-	behind    map[uint32]retention.Value // see waitsBehind
 	bytes     int64
 	changed   uint64    // no later entry has bestowed any; a restored replica may know less than the others
 	doubted   []*record // by the entry at hand: see endOlderValues

@@ -23,7 +23,6 @@ type storedLosses struct {
 	Forgotten []forgottenLoss // by name
 	Unnamed   retention.Spans
 	Policies  [][]retention.Rule
-	Behind    []Sparing // with only Series and Value
 }
 
 // storedLoss is a series' record from the entry at Index on.

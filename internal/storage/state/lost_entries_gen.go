@@ -260,8 +260,8 @@ func (z *storedLoss) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedLosses) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Indexed)))
 	for za0001 := range z.Indexed {
 		o, err = z.Indexed[za0001].MarshalMsg(o)
@@ -292,14 +292,6 @@ func (z *storedLosses) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Policies", za0003, za0004)
 				return
 			}
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Behind)))
-	for za0005 := range z.Behind {
-		o, err = z.Behind[za0005].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Behind", za0005)
-			return
 		}
 	}
 	return
@@ -398,27 +390,6 @@ func (z *storedLosses) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Behind")
-			return
-		}
-		if cap(z.Behind) >= int(zb0006) {
-			z.Behind = (z.Behind)[:zb0006]
-		} else {
-			z.Behind = make([]Sparing, zb0006)
-		}
-		for za0005 := range z.Behind {
-			bts, err = z.Behind[za0005].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Behind", za0005)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -447,10 +418,6 @@ func (z *storedLosses) Msgsize() (s int) {
 		for za0004 := range z.Policies[za0003] {
 			s += z.Policies[za0003][za0004].Msgsize()
 		}
-	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Behind {
-		s += z.Behind[za0005].Msgsize()
 	}
 	return
 }

@@ -104,7 +104,6 @@ func (s *State) outlive(r *record) {
 		s.losses.keepByName(lost, s.losses.at(r.id, math.MaxUint64).index)
 	}
 	s.losses.remove(r.id)
-	s.losses.keepBehind(r.id, retention.Value{})
 }
 
 // boundForgotten leaves an eighth of the room free, so that it seldom sorts.

@@ -11,13 +11,13 @@ import (
 
 // freeze returns a copy whose stored needs no lock.
 func (all *losses) freeze() losses {
-	frozen := losses{byID: all.byID.freeze(), forgotten: maps.Clone(all.forgotten), behind: maps.Clone(all.behind)}
+	frozen := losses{byID: all.byID.freeze(), forgotten: maps.Clone(all.forgotten)}
 	frozen.unnamed.spans, frozen.unnamed.policies = slices.Clone(all.unnamed.spans), slices.Clone(all.unnamed.policies)
 	return frozen
 }
 
 func (all *losses) stored() *storedLosses {
-	if all.byID.empty() && len(all.forgotten)+len(all.behind)+len(all.unnamed.spans)+len(all.unnamed.policies) == 0 {
+	if all.byID.empty() && len(all.forgotten)+len(all.unnamed.spans)+len(all.unnamed.policies) == 0 {
 		return nil
 	}
 	stored := &storedLosses{Unnamed: all.unnamed.spans}
@@ -38,9 +38,6 @@ func (all *losses) stored() *storedLosses {
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(all.forgotten), series.Compare) {
 		stored.Forgotten = append(stored.Forgotten, all.forgotten[name])
-	}
-	for _, id := range slices.Sorted(maps.Keys(all.behind)) {
-		stored.Behind = append(stored.Behind, Sparing{Series: id, Value: all.behind[id]})
 	}
 	for _, p := range all.unnamed.policies {
 		stored.Policies = append(stored.Policies, p.Rules())
@@ -71,12 +68,6 @@ func (s *State) restoreLosses(stored *storedLosses) bool {
 			return false
 		}
 		s.losses.enterByName(known)
-	}
-	for _, one := range stored.Behind {
-		if s.index.byID(one.Series) == nil {
-			return false
-		}
-		s.losses.keepBehind(one.Series, one.Value)
 	}
 	s.losses.unnamed.spans = stored.Unnamed
 	for _, rules := range stored.Policies {

@@ -119,8 +119,8 @@ func TestAFileThatThePurgeTimeHasPassedIsStillRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, want := *reading.Views[0].Expired, (Expired{valueAtTime(10), 20, 99}); got != want {
-		t.Errorf("a read finds %+v, want %+v", got, want)
+	if got := reading.Views[0].Expired; !got.Values.Equal(retention.Values{valueAtTime(10)}) || got.First != 20 || got.Last != 99 {
+		t.Errorf("a read finds %+v, want the value of time 10 and the span from 20 to 99", got)
 	}
 	x.wantLost(mode, pointAtTime(10), retention.Span{First: 20, Last: 30})
 }
@@ -156,18 +156,23 @@ func TestALostNumberEndsATextOfItsOwnTime(t *testing.T) {
 	x.wantLogged(power.Stale(), retention.Value{Has: true, T: 11, V: standIn})
 }
 
-func TestNoMarkerEndsLostPointsThatAreStoredAgain(t *testing.T) {
-	x, mode, history := newExpiring(t, true), fieldOf("mode"), []int64{10, 12, 14, 16, 18, 20, 22, 24, 26, 28}
-	x.keepFrom(100)
-	x.write(mode, true, history...)
-	x.erase(mode, 28, 30)
-	x.keepFrom(0)
-	x.wantLogged(mode.Stale(), retention.Value{Has: true, T: 27, V: standIn})
-	x.write(mode, false, history[4:9]...)
-	x.wantLogged(mode.Stale(), retention.Value{})
-	x.keepFrom(100)
-	x.spare(mode, history[4:9]...)
-	x.wantLogged(mode.Stale(), retention.Value{})
+func TestLostPointsThatAreStoredAgainHoldOnIfTheirLastIsKnown(t *testing.T) {
+	for erased, want := range map[int64]retention.Value{
+		40: {},
+		28: markerAt(27), // which may have been a point
+	} {
+		x, mode, history := newExpiring(t, true), fieldOf("mode"), []int64{10, 12, 14, 16, 18, 20, 22, 24, 26, 28}
+		x.keepFrom(100)
+		x.write(mode, true, history...)
+		x.erase(mode, erased, 50)
+		x.keepFrom(0)
+		again := slices.DeleteFunc(history[4:], func(t int64) bool { return t == erased })
+		x.write(mode, false, again...)
+		x.wantLogged(mode.Stale(), want)
+		x.keepFrom(100)
+		x.spare(mode, again...)
+		x.wantLogged(mode.Stale(), want)
+	}
 }
 
 func TestAnEndedValueStaysEndedWhenTheCutOffGoesBack(t *testing.T) {
@@ -210,16 +215,16 @@ func TestAnOlderArchiveIsStillEndedByALostPoint(t *testing.T) {
 }
 
 // A restore brings the point that is too old first.
-func TestAnEarlierValueWaitsUntilTheLoggedOneIsAPointAgain(t *testing.T) {
+func TestAnEarlierValueIsSparedBesideOneInTheKeptTime(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
 	x.write(mode, false, 10, 50)
 	x.keepFrom(100)
 	x.spare(mode, 10, 50)
 	x.keepFrom(30)
 	x.write(mode, true, 10)
-	x.wantLogged(mode, valueAtTime(50))
+	x.wantValuesAt(mode, 10, 50)
 	x.write(mode, true, 50)
-	x.wantLogged(mode, valueAtTime(10))
+	x.wantValuesAt(mode, 10, 50)
 }
 
 func TestLostSpansOutlastTheirSeriesAndTheRule(t *testing.T) {

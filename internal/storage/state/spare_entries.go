@@ -27,7 +27,8 @@ type Found struct {
 	Lost   retention.Lost // the points since the purge time
 }
 
-// Bestow brings spared values from elsewhere: another group, a backup or another name. A series keeps its own if that is later.
+// Bestow brings spared values from elsewhere: another group, a backup or another name. A series keeps its own as well, as far as
+// retention.Values have room for both.
 type Bestow struct {
 	By      Writer
 	Checked uint64 // as in Replace

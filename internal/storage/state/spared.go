@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -16,9 +17,10 @@ import (
 //	time  -----------v-----+--x-----x-----x-----x-----+--o-----o-----o--->
 //	          logged value purgeFrom                  keepFrom
 //
-// The spared value is the later of the logged one and the last x.
+// The spared value is the later of the logged one and the last x. A value that was logged before a cut-off went back past it
+// lies among the o's, and is spared as well.
 
-const sparingBytes = 120 // of a Sparing, with its share of the map
+const sparingBytes = 144 // of a Sparing, with its share of the map
 
 // sparings has the Sparing of each series that has had one, after any earlier ones that a readable index needs.
 type sparings struct {
@@ -49,7 +51,25 @@ func (all *sparings) add(one Sparing) {
 	all.bytes += one.bytes()
 }
 
-func (one Sparing) bytes() int64 { return int64(sparingBytes + len(one.Value.Text) + 8*len(one.Ends)) }
+func (one Sparing) bytes() int64 {
+	const valueBytes = 40
+	bytes := sparingBytes + len(one.Value.Text) + 8*len(one.Ends)
+	for _, v := range one.Earlier {
+		bytes += valueBytes + len(v.Text)
+	}
+	return int64(bytes)
+}
+
+func (one Sparing) values() retention.Values {
+	if !one.Value.Has {
+		return nil
+	}
+	return append(slices.Clip(one.Earlier), one.Value)
+}
+
+func (one Sparing) hasValueIn(first, last int64) bool {
+	return one.Value.Within(first, last) || retention.Values(one.Earlier).Meets(first, last)
+}
 
 // everHas reports whether any readable index has a logged value of a series.
 func (all *sparings) everHas(id uint32) bool {
@@ -103,8 +123,32 @@ func (s *State) HasSparedValues() bool {
 	return s.sparings.values > 0
 }
 
-func (s *State) setSparing(r *record, value retention.Value, purgeFrom int64) {
-	s.sparings.add(Sparing{Series: r.id, Index: s.Applied, PurgeFrom: purgeFrom, Value: value, Ends: s.sparings.now(r.id).Ends})
+func (s *State) logged(r *record) retention.Values { return s.sparings.now(r.id).values() }
+
+func (s *State) setSparing(r *record, values retention.Values, purgeFrom int64) {
+	next := Sparing{Series: r.id, Index: s.Applied, PurgeFrom: purgeFrom, Value: values.Last(), Ends: s.sparings.now(r.id).Ends}
+	if len(values) > 1 && s.keepsLosses() {
+		next.Earlier = slices.Clone(values[:len(values)-1])
+	}
+	s.sparings.add(next)
+}
+
+func (s *State) setLogged(r *record, values retention.Values) {
+	s.setSparing(r, values, s.sparings.now(r.id).PurgeFrom)
+}
+
+// sparesEachFrom returns the time from which a series with some cut-off spares each value, at an index. Of the earlier ones it
+// spares the last. Until the KeepLosses, it spares only one.
+func (s *State) sparesEachFrom(cutoff int64, index uint64) int64 {
+	if !s.keepsLosses() || s.LossesSince > index {
+		return math.MaxInt64
+	}
+	return cutoff
+}
+
+// loggedWith returns a series' values with one more.
+func (s *State) loggedWith(r *record, value retention.Value) retention.Values {
+	return s.logged(r).With(value, s.sparesEachFrom(r.keepFrom, math.MaxUint64))
 }
 
 // purgeFrom returns the time before which nothing needs a series' points.
@@ -147,7 +191,7 @@ func (s *State) beginSparing() {
 	s.SparesSince = s.Applied
 	for r := range s.eachSeries {
 		if s.mayStoreExpired(r, math.MinInt64) {
-			s.setSparing(r, s.sparings.now(r.id).Value, r.keepFrom)
+			s.setSparing(r, s.logged(r), r.keepFrom)
 		}
 	}
 }
@@ -155,7 +199,7 @@ func (s *State) beginSparing() {
 // reopen is for a series whose expired points have just been erased, as its cut-off has gone back.
 func (s *State) reopen(r *record) {
 	if one := s.sparings.now(r.id); one.PurgeFrom > r.keepFrom {
-		s.setSparing(r, one.Value, r.keepFrom)
+		s.setSparing(r, one.values(), r.keepFrom)
 	}
 }
 
@@ -174,10 +218,13 @@ func (e *Spare) apply(s *State, _ []byte) *Result {
 			found.Lost = s.storedBounds(r, s.purgeFrom(r), found.Before-1)
 		}
 		s.setLost(r, united(s.lostNow(r), found.Lost))
-		s.noteStoredAgain(r, found.Value)
 		s.doubtValues(r)
 		freed.add(r, s.purgeFrom(r), found.Before)
-		s.setSparing(r, found.Value, found.Before)
+		values := retention.ValuesOf(found.Value)
+		if s.keepsLosses() {
+			values = s.logged(r).With(found.Value, found.Before)
+		}
+		s.setSparing(r, values, found.Before)
 	}
 	freed.finish()
 	return result
@@ -200,37 +247,47 @@ func (e *Bestow) apply(s *State, _ []byte) *Result {
 
 func (s *State) bestow(e *Bestow) {
 	freed := s.newFreeing()
-	for _, given := range e.Values {
-		if !e.changes(s, given) || s.mayBeOutdated(given, e.By) {
+	for given := range e.steps() {
+		if !e.changes(s, given) || s.mayBeOutdated(given[0], e.By) {
 			continue
 		}
-		r := s.define(given.Series)
-		if e.Mirror && e.Within != nil && s.keepsLosses() {
+		switch r := s.define(given[0].Series); {
+		case !e.Mirror:
+			s.addValue(r, given[0].Value)
+		case e.Within != nil && s.keepsLosses():
 			s.eraseExpired(r, e)
-			continue
-		}
-		if !e.Mirror && s.keepsLosses() && s.sparings.now(r.id).Value.Has && r.surelyStores(given.Value.T) { // it would only displace one
-			continue
-		}
-		if !e.Mirror && s.waitsBehind(r, given.Value) {
-			s.losses.keepBehind(r.id, given.Value)
-			s.awaitReturn(s.sparings.now(r.id).Value.T)
-			s.doubtValues(r)
-			continue
-		}
-		purgeFrom := s.sparings.now(r.id).PurgeFrom
-		if e.Mirror {
+		default:
+			values := valuesIn(given)
 			s.noteUntold(r)
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
-			purgeFrom = s.giveUpExpired(r, given.Value, e)
-		}
-		s.setSparing(r, given.Value, purgeFrom)
-		if s.doubtValues(r); given.Value.Has && s.keepsLosses() && !e.Mirror && !series.IsStale(r.name) {
-			s.setLost(r, s.lostNow(r).With(retention.Spans{{First: given.Value.T, Last: given.Value.T}}))
+			s.setSparing(r, values, s.giveUpExpired(r, values.Last(), e))
+			s.doubtValues(r)
 		}
 	}
 	freed.finish()
 	s.bestowLosses(e)
+}
+
+// steps returns each value alone, or for a Mirror all those of a series.
+func (e *Bestow) steps() iter.Seq[[]retention.Spared] {
+	if e.Mirror {
+		return retention.ChunkSpared(e.Values, 1)
+	}
+	return slices.Chunk(e.Values, 1)
+}
+
+func valuesIn(given []retention.Spared) (values retention.Values) {
+	for _, one := range given {
+		values = values.With(one.Value, math.MinInt64)
+	}
+	return values
+}
+
+func (s *State) addValue(r *record, value retention.Value) {
+	s.setLogged(r, s.loggedWith(r, value))
+	if s.doubtValues(r); s.keepsLosses() && !series.IsStale(r.name) {
+		s.setLost(r, s.lostNow(r).With(retention.Spans{{First: value.T, Last: value.T}}))
+	}
 }
 
 // eraseExpired takes from a series the points of an entry's span that have expired or are due, as a delete would.
@@ -260,27 +317,31 @@ func (s *State) giveUpExpired(r *record, value retention.Value, e *Bestow) int64
 		lost.Undeleted = nil
 	}
 	s.setLost(r, lost)
-	s.losses.keepBehind(r.id, retention.Value{})
 	return r.keepFrom
 }
 
-func (e *Bestow) changes(s *State, given retention.Spared) bool {
-	r := s.index.find(given.Series)
-	if r == nil {
-		return given.Value.Has
+// changes takes one of the entry's steps.
+func (e *Bestow) changes(s *State, given []retention.Spared) bool {
+	r, value := s.index.find(given[0].Series), given[0].Value
+	switch {
+	case r == nil:
+		return value.Has
+	case e.Mirror:
+		return e.Clock != 0 || !valuesIn(given).Equal(s.logged(r)) || s.mayStoreExpired(r, s.purgeFrom(r))
 	}
-	own := s.sparings.now(r.id).Value
-	if e.Mirror {
-		return e.Clock != 0 || given.Value != own || !sameBits(given.Value.V, own.V) || s.mayStoreExpired(r, s.purgeFrom(r))
-	}
-	return given.Value.Outlasts(own) || s.waitsBehind(r, given.Value)
+	return value.Has && !s.sparings.now(r.id).hasValueIn(value.T, value.T) && s.loggedWith(r, value).Meets(value.T, value.T)
 }
 
 // Unbestowed returns those of the entry's values that would change their series.
-func (s *State) Unbestowed(e *Bestow) []retention.Spared {
+func (s *State) Unbestowed(e *Bestow) (left []retention.Spared) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.DeleteFunc(slices.Clone(e.Values), func(given retention.Spared) bool { return !e.changes(s, given) })
+	for given := range e.steps() {
+		if e.changes(s, given) {
+			left = append(left, given...)
+		}
+	}
+	return left
 }
 
 // UnbestowedLosses returns those of the entry's records that would change the group's.

@@ -16,7 +16,7 @@ import (
 //
 //   - addPoints leaves no file's point behind the purge time, and no write can land there.
 //   - Points that come too old from a restore, a move, a rename or a replacement are bestowed, as if they had expired here.
-//   - eraseGone takes a span from the logged value and from the undeleted lost points alike.
+//   - eraseGone takes a span from the logged values and from the undeleted lost points alike.
 //   - endOlderValues, after any entry, ends the values that a lost point would have ended.
 
 // addPoints adds files of new points. Where the purge time has passed some of them while they were built, it goes back.
@@ -40,17 +40,14 @@ func (s *State) unpurge(r *record, from int64) {
 		eraser := s.newEraser(from, before-1)
 		eraser.spares = true
 		eraser.erase(r)
-		s.setSparing(r, s.sparings.now(r.id).Value, from)
+		s.setSparing(r, s.logged(r), from)
 	}
 }
 
 // eraseGone erases a span from what a series keeps of the points that are gone, and reports whether that had any.
 func (s *State) eraseGone(r *record, first, last int64) (took bool) {
-	if s.losses.behind[r.id].Within(first, last) {
-		s.losses.keepBehind(r.id, retention.Value{})
-	}
-	if one := s.sparings.now(r.id); one.Value.Within(first, last) {
-		s.setSparing(r, retention.Value{}, one.PurgeFrom)
+	if one := s.sparings.now(r.id); one.hasValueIn(first, last) {
+		s.setLogged(r, one.values().Without(first, last))
 		s.doubtValues(r)
 		took = true
 	}
@@ -68,11 +65,33 @@ func (s *State) doubtValues(r *record) {
 	}
 }
 
+// awaitReturn notes that a lost point up to a time may be stored again, which would change what ends its field's values.
+func (s *State) awaitReturn(upTo int64) {
+	if s.LastAwaited != 0 {
+		upTo = max(upTo, s.AwaitedTo)
+	}
+	s.LastAwaited, s.AwaitedTo = s.Applied, upTo
+}
+
+// noteAdded is told the first time of the points that some series gain.
+func (s *State) noteAdded(first int64, gaining ...*record) {
+	if s.LastAwaited != 0 && first <= s.AwaitedTo {
+		for _, r := range gaining {
+			s.doubtValues(r)
+		}
+	}
+}
+
 // standIn is the value of a stale marker that nobody wrote, and that stands for a lost point. Those that were written are zero.
 const standIn = 1
 
 func isStandIn(r *record, v retention.Value) bool {
 	return v.Has && v.V == standIn && series.IsStale(r.name)
+}
+
+// written returns a series' logged values but for those that stand in.
+func (s *State) written(r *record) retention.Values {
+	return slices.DeleteFunc(s.logged(r), func(v retention.Value) bool { return isStandIn(r, v) })
 }
 
 // endOlderValues spares a stale marker in the place of a field's last lost point, while that has left no value and an earlier one
@@ -104,10 +123,6 @@ func (s *State) kindsOf(field series.Series) (kinds []*record) {
 
 func (s *State) endOlderValuesOf(field series.Series) {
 	kinds := s.kindsOf(field)
-	for _, r := range kinds {
-		s.bringForward(r)
-		s.noteReturned(r)
-	}
 	var wanted retention.Value
 	if end, ends := s.lastGone(field, kinds); ends && slices.ContainsFunc(kinds, func(r *record) bool { return s.mayHoldPast(r, end) }) {
 		wanted = retention.Value{Has: true, T: end, V: standIn}
@@ -116,11 +131,12 @@ func (s *State) endOlderValuesOf(field series.Series) {
 		return
 	}
 	markers := s.define(field.Stale())
-	if own := s.sparings.now(markers.id); wanted.Outlasts(own.Value) || isStandIn(markers, own.Value) && wanted != own.Value {
-		if !isStandIn(markers, own.Value) && wanted.T > markers.keepFrom {
-			s.dropEndedBy(own.Value, kinds)
-		}
-		if s.setSparing(markers, wanted, own.PurgeFrom); wanted.Has {
+	values := s.written(markers)
+	if wanted.Outlasts(values.Last()) {
+		values = values.With(wanted, markers.keepFrom)
+	}
+	if !values.Equal(s.logged(markers)) {
+		if s.setLogged(markers, values); wanted.Has {
 			s.awaitReturn(wanted.T)
 		}
 	}
@@ -131,7 +147,7 @@ func (s *State) lastGone(field series.Series, kinds []*record) (end int64, ends 
 	text := s.index.find(field.Text())
 	see := func(name series.Series, last int64) {
 		if name == field && text != nil && last < math.MaxInt64 && !s.hasAgain(s.index.find(field), last) &&
-			(s.sparings.now(text.id).Value.Within(last, last) || s.mayStoreNow(text, max(last, s.purgeFrom(text)), last)) {
+			(s.sparings.now(text.id).hasValueIn(last, last) || s.mayStoreNow(text, max(last, s.purgeFrom(text)), last)) {
 			last++ // a number also ends a text of its own time, and a marker does not
 		}
 		if !ends || last > end {
@@ -146,14 +162,11 @@ func (s *State) lastGone(field series.Series, kinds []*record) (end int64, ends 
 	}
 	var newest retention.Value // that has expired
 	for _, r := range kinds {
-		value, undeleted := s.sparings.now(r.id).Value, s.lostNow(r).Undeleted
-		if isStandIn(r, value) {
-			value = retention.Value{}
-		}
-		if value.Outlasts(newest) && value.T < r.keepFrom {
+		values := s.written(r)
+		if value := values.Before(r.keepFrom); value.Outlasts(newest) {
 			newest = value
 		}
-		if last, has := undeleted.End(); has && !value.Within(last, math.MaxInt64) {
+		if last, has := s.lostNow(r).Undeleted.End(); has && !values.Meets(last, math.MaxInt64) {
 			see(r.series(), last)
 		}
 	}
@@ -165,7 +178,7 @@ func (s *State) mayHoldPast(r *record, t int64) bool {
 	if series.IsStale(r.name) || t == math.MinInt64 {
 		return false
 	}
-	return s.sparings.now(r.id).Value.Within(math.MinInt64, t-1) || s.mayStoreNow(r, s.purgeFrom(r), t-1) ||
+	return s.sparings.now(r.id).hasValueIn(math.MinInt64, t-1) || s.mayStoreNow(r, s.purgeFrom(r), t-1) ||
 		r.keepFrom < t && s.mayLive(r.device, everyFile)
 }
 

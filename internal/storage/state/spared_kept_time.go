@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -11,6 +12,8 @@ import (
 // Lost points lie in the kept time once a cut-off has gone back, or a rename has brought them under a longer rule. A stored point
 // may then come before them, and must not hold past the first. So a series logs the times at which lost spans begin after its stored
 // points, as its ends. Scans take those for stale markers, and one at a lost point ends nothing that the point would not.
+//
+// A span does not have the times of its points. So where it is stored again only in part, a read ends the last of that part: see Remnant.
 
 // lostInKeptTime returns those of a series' undeleted spans that reach its cut-off.
 func (s *State) lostInKeptTime(r *record) retention.Spans {
@@ -39,7 +42,7 @@ func (s *State) endStoredValues(kinds []*record) {
 // endsOf returns the ascending times at which lost points of a field may end a value of one of its series.
 func (s *State) endsOf(r *record, kinds []*record) (ends []int64) {
 	hasValueIn := func(first, last int64) bool {
-		return s.sparings.now(r.id).Value.Within(first, last) || s.mayStoreNow(r, max(first, s.purgeFrom(r)), last)
+		return s.sparings.now(r.id).hasValueIn(first, last) || s.mayStoreNow(r, max(first, s.purgeFrom(r)), last)
 	}
 	// The field's marker lies at its last lost point. If that is in the kept time, those before the cut-off need ends too.
 	isNeeded := !series.IsStale(r.name) && slices.ContainsFunc(kinds, func(kind *record) bool { return len(s.lostInKeptTime(kind)) > 0 })
@@ -57,7 +60,7 @@ func (s *State) endsOf(r *record, kinds []*record) (ends []int64) {
 			}
 		}
 	}
-	if own := s.sparings.now(r.id).Value; own.Has {
+	for _, own := range s.logged(r) {
 		if t, isEnded := s.firstEnder(r, own.T); isEnded {
 			ends = append(ends, t)
 		}
@@ -95,7 +98,7 @@ func (s *State) firstEnder(r *record, valueAt int64) (first int64, has bool) {
 // isBack reports whether a series seems to have the first point of a lost span again, or spares it. Where a delete has cut the
 // span, that point's time is unknown, so any in the span will do.
 func (s *State) isBack(r *record, span retention.Span) bool {
-	if value := s.sparings.now(r.id).Value; value.Within(span.First, span.First) && !isStandIn(r, value) {
+	if s.written(r).Meets(span.First, span.First) {
 		return true
 	}
 	if span.Last < s.purgeFrom(r) { // whatever is left there only waits for its purge
@@ -117,23 +120,51 @@ func (r *record) storesStartOf(span retention.Span) bool {
 
 // hasAgain is isBack for one lost point, of a series that may be nil.
 func (s *State) hasAgain(r *record, t int64) bool {
-	return r != nil && (s.sparings.now(r.id).Value.Within(t, t) || t >= s.purgeFrom(r) && s.isBack(r, retention.Span{First: t, Last: t}))
+	return r != nil && (s.sparings.now(r.id).hasValueIn(t, t) || t >= s.purgeFrom(r) && s.isBack(r, retention.Span{First: t, Last: t}))
 }
 
-// noteStoredAgain comes before a series spares an earlier value, because the point of its logged one is back.
-func (s *State) noteStoredAgain(r *record, earlier retention.Value) {
-	own, lost := s.sparings.now(r.id).Value, s.lostNow(r)
-	if s.keepsLosses() && own.Outlasts(earlier) && own.T >= r.keepFrom && slices.Contains(lost.Undeleted, retention.Span{First: own.T, Last: own.T}) {
-		lost.Undeleted = lost.Undeleted.Without(own.T, own.T)
-		s.setLost(r, lost)
+// Remnant is a lost span in which a series may have points or values again. Unless it stores the span's last point, the latest of
+// those holds no further, as a lost one may follow at once. That moves with each write of a reload, so no entry logs it.
+type Remnant struct {
+	View *View
+	retention.Span
+	Logged retention.Value // the latest in the span, before its end
+}
+
+// Remnants returns those that bear on the views of a Read.
+func (s *State) Remnants(index uint64, sel *Selection, views []View) (all []Remnant, _ error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.LastAwaited == 0 { // no lost point has ever lain in the kept time
+		return nil, nil
 	}
-}
-
-// dropEndedBy takes the logged values that a written marker has ended, as a later one is to take that marker's place.
-func (s *State) dropEndedBy(written retention.Value, kinds []*record) {
-	for _, r := range kinds {
-		if own := s.sparings.now(r.id); !series.IsStale(r.name) && written.Outlasts(own.Value) && own.Value.Has {
-			s.setSparing(r, retention.Value{}, own.PurgeFrom)
+	rd := s.newReading(index, &Selection{First: sel.First, Last: sel.Last})
+	for i := range views {
+		r := s.index.byID(views[i].ID)
+		if r == nil || !s.readable(index, index+1) {
+			return nil, cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
+		}
+		if all = rd.appendRemnants(all, r, &views[i]); !rd.pause() {
+			return nil, rd.err
 		}
 	}
+	return all, nil
+}
+
+func (rd *reading) appendRemnants(all []Remnant, r *record, view *View) []Remnant {
+	spans, cutoff := rd.s.losses.at(r.id, rd.index).undeleted, rd.cutoffs.of(r)
+	if last, has := spans.End(); !has || last < cutoff || series.IsStale(r.name) {
+		return all
+	}
+	values, storedFrom := rd.s.sparings.at(r.id, rd.index).values(), min(cutoff, rd.storedFrom(r))
+	for _, span := range spans {
+		if span.First == span.Last || span.First > rd.sel.Last || span.Last < view.First && view.First > cutoff {
+			continue
+		}
+		logged, from := values.Within(span.First, span.Last-1).Last(), max(span.First, storedFrom)
+		if logged.Has || from < span.Last && rd.mayStore(r, from, span.Last-1) {
+			all = append(all, Remnant{view, span, logged})
+		}
+	}
+	return all
 }

@@ -1,12 +1,10 @@
 package state
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -23,16 +21,33 @@ func (x *expiring) bring(of series.Series, first, last int64) {
 	})
 }
 
+// lose bestows single lost points that have left no value.
+func (x *expiring) lose(of series.Series, times ...int64) {
+	x.apply(&Bestow{Checked: x.s.Applied, Lost: []retention.Lost{retention.Lost{Series: of}.With(retention.SpansOf(times))}})
+}
+
 func markerAt(t int64) retention.Value { return retention.Value{Has: true, T: t, V: standIn} }
 
-func (x *expiring) wantEnds(of series.Series, want ...int64) {
+func (x *expiring) view(of series.Series) View {
 	x.Helper()
 	reading, _, err := x.s.Read(x.s.Applied, &Selection{Exact: []series.Series{of}, Kinds: new(series.NumbersAndText), First: math.MinInt64, Last: math.MaxInt64, Spared: true})
 	if err != nil {
 		x.Fatal(err)
 	}
-	if at := slices.IndexFunc(reading.Views, func(v View) bool { return v.Series == of }); !slices.Equal(reading.Views[at].Ends, want) {
-		x.Errorf("the values of %q end at %v, want %v", of.Name, reading.Views[at].Ends, want)
+	return reading.Views[slices.IndexFunc(reading.Views, func(v View) bool { return v.Series == of })]
+}
+
+func (x *expiring) wantEnds(of series.Series, want ...int64) {
+	x.Helper()
+	if got := x.view(of).Ends; !slices.Equal(got, want) {
+		x.Errorf("the values of %q end at %v, want %v", of.Name, got, want)
+	}
+}
+
+func (x *expiring) wantValuesAt(of series.Series, want ...int64) {
+	x.Helper()
+	if got := x.s.State.logged(x.s.index.find(of)); !slices.EqualFunc(got, want, func(v retention.Value, t int64) bool { return v.T == t }) {
+		x.Errorf("%q has logged %+v, want values at %v", of.Name, got, want)
 	}
 }
 
@@ -44,14 +59,17 @@ func TestLostPointsInTheKeptTimeEndAStoredValue(t *testing.T) {
 		}
 		if x.bring(mode, 20, 90); !storedFirst {
 			x.wantEnds(mode)
+			x.wantLogged(mode.Stale(), retention.Value{})
 			x.write(mode, false, 10)
 		}
 		x.wantEnds(mode, 20)
+		x.wantLogged(mode.Stale(), retention.Value{}) // the last lost point is spared
 		x.erase(mode, 80, 95)
 		x.wantEnds(mode, 20)
+		x.wantLogged(mode.Stale(), markerAt(79))
 		x.write(mode, false, 20, 50, 79)
 		x.wantEnds(mode)
-		x.wantLogged(mode.Stale(), retention.Value{})
+		x.wantLogged(mode.Stale(), markerAt(79)) // which ends no point of its own time
 	}
 }
 
@@ -60,19 +78,23 @@ func TestAnEndInsideALostSpanGoesWhenLaterPointsAreBack(t *testing.T) {
 	x.bring(power.Text(), 10, 90)
 	x.bring(power, 50, 50)
 	x.wantEnds(power, 51)
+	x.wantLogged(power.Stale(), retention.Value{})
 	x.write(power.Text(), false, 60)
 	x.wantEnds(power)
+	x.wantLogged(power.Stale(), retention.Value{})
 }
 
 func TestALostNumberInTheKeptTimeEndsATextOfItsOwnTime(t *testing.T) {
 	x, power := newExpiring(t, true), fieldOf("power")
-	x.bring(power, 10, 10)
+	x.lose(power, 10)
 	x.bring(power, 50, 50)
 	x.bring(power.Text(), 10, 10)
 	x.wantEnds(power.Text(), 11)
+	x.wantLogged(power.Stale(), retention.Value{})
 	x.write(power, false, 10)
 	x.erase(power, 50, 50)
 	x.wantEnds(power.Text())
+	x.wantLogged(power.Stale(), markerAt(10))
 }
 
 func TestAPointThatIsStoredAgainLeavesAWrittenMarkerInPlace(t *testing.T) {
@@ -82,18 +104,21 @@ func TestAPointThatIsStoredAgainLeavesAWrittenMarkerInPlace(t *testing.T) {
 	x.write(mode, false, 10, 50)
 	x.keepFrom(30)
 	x.spare(mode, 10)
-	x.wantLogged(mode, valueAtTime(10))
+	x.wantValuesAt(mode, 10, 50)
 	x.wantLogged(mode.Stale(), retention.Value{Has: true, T: 20})
 }
 
-func TestAValueGoesWithTheWrittenMarkerThatEndedIt(t *testing.T) {
+func TestAWrittenMarkerGoesOnEndingAValueBesideOneThatStandsIn(t *testing.T) {
 	x, power := newExpiring(t, true), fieldOf("power")
 	x.keepFrom(30)
 	x.bring(power, 10, 10)
 	x.bring(power.Stale(), 20, 20)
-	x.apply(&Bestow{Checked: x.s.Applied, Lost: []retention.Lost{retention.Lost{Series: power.Text()}.With(retention.Spans{pointAtTime(50)})}})
+	x.lose(power.Text(), 50)
 	x.wantLogged(power.Stale(), markerAt(50))
-	x.wantLogged(power, retention.Value{})
+	x.wantValuesAt(power.Stale(), 20, 50)
+	x.erase(power.Stale(), 20, 20)
+	x.wantValuesAt(power.Stale(), 50)
+	x.wantValuesAt(power, 10)
 }
 
 func TestADeleteVisitsADeviceThatHasOnlyLostPointsInItsRange(t *testing.T) {
@@ -173,7 +198,7 @@ func TestEachLostSpanEndsTheStoredValueBeforeIt(t *testing.T) {
 
 func TestALostNumberEndsAStoredTextOfItsOwnTime(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
-	x.bring(mode, 20, 20)
+	x.lose(mode, 20)
 	x.bring(mode, 90, 90)
 	x.write(mode.Text(), false, 10, 20)
 	x.wantEnds(mode.Text(), 20, 21) // the later number is spared
@@ -189,67 +214,59 @@ func TestAValueHoldsUpToLostPointsBesideAWrittenMarker(t *testing.T) {
 }
 
 // A restore brings the value of its backup, and a point that has expired since.
-func TestAValueInTheKeptTimeTakesThePlaceOfOneWhosePointIsBack(t *testing.T) {
+func TestEachValueInTheKeptTimeIsSparedAndEnded(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
-	x.bring(mode, 60, 60)
-	x.bring(mode, 30, 30)
-	x.wantLogged(mode, valueAtTime(60))
+	x.keepFrom(25)
+	for _, at := range []int64{60, 10, 30, 20} {
+		x.bring(mode, at, at)
+	}
+	x.wantValuesAt(mode, 20, 30, 60)
+	x.addRun(mode, 55, 80)
 	x.write(mode, false, 60)
-	x.wantLogged(mode, valueAtTime(30))
-	x.write(mode, false, 80)
-	x.apply(&Bestow{Checked: x.s.Applied, Lost: []retention.Lost{retention.Lost{Series: mode}.With(retention.Spans{pointAtTime(40), pointAtTime(50)})}})
+	x.lose(mode, 40, 50)
+	x.wantValuesAt(mode, 20, 30, 60)
 	x.wantEnds(mode, 40, 50)
+	x.erase(mode, 30, 30)
+	x.wantValuesAt(mode, 20, 60)
 }
 
-func TestARunAroundALoggedValueBringsNoEarlierOneForward(t *testing.T) {
+func TestAValueThatHasNoRoomEndsTheOneBeforeIt(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
-	x.bring(mode, 60, 60)
-	x.bring(mode, 30, 30)
-	x.addRun(mode, 50, 80)
-	x.wantLogged(mode, valueAtTime(60))
+	for i := range int64(retention.MaxValues + 1) {
+		x.bring(mode, 10+10*i, 10+10*i)
+	}
+	x.wantValuesAt(mode, 10, 30, 40, 50, 60, 70, 80, 90)
+	x.wantEnds(mode, 20)
 }
 
-func TestAValueWhosePointIsStoredDisplacesNone(t *testing.T) {
+func TestAMirrorTakesAllTheValuesOfASeriesAtOnce(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
 	x.bring(mode, 20, 20)
-	x.write(mode, false, 30)
-	x.bring(mode, 30, 30)
-	x.wantLogged(mode, valueAtTime(20))
+	entry := &Bestow{Checked: x.s.Applied, Mirror: true, Values: retention.AppendSpared(nil, mode, retention.Values{valueAtTime(10), valueAtTime(30)})}
+	x.apply(entry)
+	if x.wantValuesAt(mode, 10, 30); len(x.s.Unbestowed(entry)) > 0 {
+		t.Error("it would be logged again")
+	}
 }
 
 func TestALostPointBeforeTheCutOffEndsAValueThoughALaterOneIsInTheKeptTime(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
 	x.keepFrom(65)
-	x.apply(&Bestow{Checked: x.s.Applied, Lost: []retention.Lost{retention.Lost{Series: mode}.With(retention.Spans{pointAtTime(60), pointAtTime(70)})}})
+	x.lose(mode, 60, 70)
 	x.bring(mode, 50, 50)
 	x.wantEnds(mode, 60, 70)
 }
 
-// The numbers' logged value lies in the kept time, so the one that expires leaves none.
 func TestAPointThatExpiresBehindALoggedValueEndsOneOfAnotherKind(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")
 	x.bring(mode, 70, 70)
 	x.write(mode, false, 50)
 	x.bring(mode.Text(), 40, 40)
 	x.keepFrom(65)
-	var shown error
-	if !slices.Contains(x.s.sparings.now(x.s.index.find(mode.Text()).id).Ends, 50) {
-		shown = errors.New("the text holds until the number is purged")
+	expired := x.view(mode).Expired
+	if expired.Settle(valueAtTime(50)); !expired.Values.Equal(retention.Values{valueAtTime(50), valueAtTime(70)}) || expired.ToLog() != valueAtTime(50) {
+		t.Errorf("a read finds %v, of which %v is to be logged", expired.Values, expired.ToLog())
 	}
-	found := Found{Series: x.s.index.find(mode).id, Before: 65, Value: valueAtTime(70), Lost: retention.Lost{}.With(retention.Spans{pointAtTime(50)})}
-	x.apply(&Spare{Checked: x.s.Applied, Found: []Found{found}, Spans: true})
-	x.wantEnds(mode.Text(), 50)
-	knownbug.Expect(t, "longer_retention_after_reload_loses_held_value", shown, "the text holds until the number is purged")
-}
-
-// Nothing tells it from a span whose points are all back.
-func TestAPointThatIsStoredAmongLostOnesEndsAtTheNext(t *testing.T) {
-	x, mode := newExpiring(t, true), fieldOf("mode")
-	x.bring(mode, 20, 90)
-	x.write(mode, false, 50)
-	var shown error
-	if ends := x.s.sparings.now(x.s.index.find(mode).id).Ends; !slices.ContainsFunc(ends, func(t int64) bool { return 50 < t && t < 90 }) {
-		shown = errors.New("its value holds up to the last")
-	}
-	knownbug.Expect(t, "rename_to_longer_retention_keeps_ended_value", shown, "its value holds up to the last")
+	x.spare(mode, 50)
+	x.wantValuesAt(mode, 50, 70)
 }

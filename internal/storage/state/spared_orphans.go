@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -42,9 +41,8 @@ func (s *State) dropOrphans(e *Retain, freed *freeing) {
 		if _, lasts := slices.BinarySearch(e.Forever, series.Field(r.name)); dead[r.device] && !lasts {
 			s.noteUntold(r)
 			s.recordUnread(r, s.diedBefore(r, e.Checked, named[r.device]))
-			s.losses.keepBehind(r.id, retention.Value{})
 			freed.add(r, s.purgeFrom(r), r.keepFrom)
-			s.setSparing(r, retention.Value{}, max(r.keepFrom, s.sparings.now(r.id).PurgeFrom))
+			s.setSparing(r, nil, max(r.keepFrom, s.sparings.now(r.id).PurgeFrom))
 		}
 	}
 }

@@ -8,11 +8,12 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// Expired is what a state knows of a series' spared value at one index.
+// Expired is what a state knows of a series' spared values at one index.
 type Expired struct {
-	Value retention.Value
+	Values retention.Values
 	// Slices or the head may have a later one in [First, Last], unless that is empty. Selection.Expired reads them.
 	First, Last int64
+	eachFrom    int64 // see sparesEachFrom
 }
 
 // Unread reports whether it takes such a read to be sure of the value.
@@ -20,11 +21,11 @@ func (e *Expired) Unread() bool { return e.First <= e.Last }
 
 // Settle takes what that read has found.
 func (e *Expired) Settle(found retention.Value) {
-	if found.Has && !e.Value.Outlasts(found) {
-		e.Value = found
-	}
-	e.First, e.Last = math.MaxInt64, math.MinInt64
+	e.Values, e.First, e.Last = e.Values.With(found, e.eachFrom), math.MaxInt64, math.MinInt64
 }
+
+// ToLog returns the value for a Found.
+func (e *Expired) ToLog() retention.Value { return e.Values.Before(e.eachFrom) }
 
 // storedFrom returns the earliest time of a series' points that may have its spared value.
 func (rd *reading) storedFrom(r *record) int64 {
@@ -49,23 +50,25 @@ func (rd *reading) earliest(r *record) int64 {
 // hasLogged reports whether the read wants spared values, and the series has a logged one in the span. For a delete, an
 // undeleted lost span counts too, as that would go on ending earlier values.
 func (rd *reading) hasLogged(r *record) bool {
-	return rd.sel.Spared && rd.s.sparings.at(r.id, rd.index).Value.Within(rd.sel.First, rd.sel.Last) ||
+	return rd.sel.Spared && rd.s.sparings.at(r.id, rd.index).hasValueIn(rd.sel.First, rd.sel.Last) ||
 		rd.choosingLost && rd.s.losses.at(r.id, rd.index).undeleted.Meets(rd.sel.First, rd.sel.Last)
 }
 
 // expiredOf returns nil if the series surely has no spared value in the span, or if that is not the last point that is wanted.
 func (rd *reading) expiredOf(r *record) *Expired {
 	cutoff := max(rd.cutoffs.of(r), rd.s.dueBefore(r, rd.sel.Clock))
-	e := Expired{Value: rd.s.sparings.at(r.id, rd.index).Value, First: math.MaxInt64, Last: math.MinInt64}
-	if rd.sel.OnlyLast && (!e.Value.Has || e.Value.T < cutoff) && (cutoff == math.MinInt64 || rd.showsAPoint(r)) {
+	own := rd.s.sparings.at(r.id, rd.index)
+	e := Expired{First: math.MaxInt64, Last: math.MinInt64, eachFrom: rd.s.sparesEachFrom(cutoff, rd.index)}
+	if rd.sel.OnlyLast && !own.hasValueIn(cutoff, math.MaxInt64) && (cutoff == math.MinInt64 || rd.showsAPoint(r)) {
 		return nil
 	}
 	if from := rd.storedFrom(r); from < cutoff && rd.mayStore(r, from, cutoff-1) {
 		e.First, e.Last = from, cutoff-1
 	}
-	if !e.Value.Within(rd.sel.First, rd.sel.Last) && !(span{e.First, e.Last}).meets(rd.sel.First, rd.sel.Last) {
+	if !own.hasValueIn(rd.sel.First, rd.sel.Last) && !(span{e.First, e.Last}).meets(rd.sel.First, rd.sel.Last) {
 		return nil
 	}
+	e.Values = own.values()
 	return new(e)
 }
 

@@ -214,13 +214,15 @@ type storedState struct {
 	Spans   []storedSpan    `msg:",omitempty"`
 }
 
-// Sparing is a series' logged value, and the time before which its points may be purged, from the entry at Index on.
+// Sparing is a series' logged values, and the time before which its points may be purged, from the entry at Index on.
 type Sparing struct {
 	Series    uint32
 	Index     uint64
 	PurgeFrom int64
-	Value     retention.Value
-	Ends      []int64 // see spared_kept_time.go; they need a KeepLosses
+	Value     retention.Value // the last
+	// These need a KeepLosses. See spared_kept_time.go.
+	Ends    []int64
+	Earlier []retention.Value
 }
 
 // Retyping says that a series had the series.Type From before the entry at Index.

@@ -5,6 +5,7 @@ package state
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -1939,8 +1940,8 @@ func (z Retyping) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sparing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, z.Series)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendInt64(o, z.PurgeFrom)
@@ -1952,6 +1953,14 @@ func (z *Sparing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
 	for za0001 := range z.Ends {
 		o = msgp.AppendInt64(o, z.Ends[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
+	for za0002 := range z.Earlier {
+		o, err = z.Earlier[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier", za0002)
+			return
+		}
 	}
 	return
 }
@@ -2018,6 +2027,27 @@ func (z *Sparing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Earlier")
+			return
+		}
+		if cap(z.Earlier) >= int(zb0003) {
+			z.Earlier = (z.Earlier)[:zb0003]
+		} else {
+			z.Earlier = make([]retention.Value, zb0003)
+		}
+		for za0002 := range z.Earlier {
+			bts, err = z.Earlier[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Earlier", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2032,7 +2062,10 @@ func (z *Sparing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sparing) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + z.Value.Msgsize() + msgp.ArrayHeaderSize + (len(z.Ends) * (msgp.Int64Size))
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + z.Value.Msgsize() + msgp.ArrayHeaderSize + (len(z.Ends) * (msgp.Int64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Earlier {
+		s += z.Earlier[za0002].Msgsize()
+	}
 	return
 }
 

@@ -133,8 +133,10 @@ func (e *Align) apply(s *State, _ []byte) *Result {
 			erasers[span].erase(r)
 			s.LastDelete = s.Applied
 		}
-		if own := s.sparings.now(r.id); a.Unspared.Has && own.Value.Within(a.Unspared.T, a.Unspared.T) {
-			s.eraseGone(r, own.Value.T, own.Value.T)
+		for _, t := range a.Unspared {
+			if s.sparings.now(r.id).hasValueIn(t, t) {
+				s.eraseGone(r, t, t)
+			}
 		}
 		if a.Whole && r.kind != series.Type(a.Type) {
 			s.retype(r, series.Type(a.Type), false)
@@ -177,7 +179,7 @@ func (s *State) Unaligned(all []Aligned, uncopied bool) (some []Aligned) {
 		if uncopied && a.KeepFrom < r.keepFrom && s.followsGiver(r) {
 			a.Erased = []Erasure{allTimes}
 		}
-		if len(a.Erased) > 0 || a.Unspared.Has || a.Whole && r.kind != series.Type(a.Type) || s.takesCutoff(r, &a) {
+		if len(a.Erased) > 0 || len(a.Unspared) > 0 || a.Whole && r.kind != series.Type(a.Type) || s.takesCutoff(r, &a) {
 			some = append(some, a)
 		}
 	}

@@ -38,8 +38,8 @@ type Aligned struct {
 	Whole    bool
 	Type     uint8
 	KeepFrom int64
-	// Unspared goes if it is the logged value. It needs cluster.Version8.
-	Unspared retention.Value
+	// Unspared are the times of logged values that go. They need cluster.Version8.
+	Unspared []int64
 }
 
 // Erasure is a span of time, with both its ends.

@@ -114,10 +114,9 @@ func (z *Aligned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Whole)
 	o = msgp.AppendUint8(o, z.Type)
 	o = msgp.AppendInt64(o, z.KeepFrom)
-	o, err = z.Unspared.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Unspared")
-		return
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unspared)))
+	for za0002 := range z.Unspared {
+		o = msgp.AppendInt64(o, z.Unspared[za0002])
 	}
 	return
 }
@@ -210,10 +209,23 @@ func (z *Aligned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Unspared.UnmarshalMsg(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Unspared")
 			return
+		}
+		if cap(z.Unspared) >= int(zb0004) {
+			z.Unspared = (z.Unspared)[:zb0004]
+		} else {
+			z.Unspared = make([]int64, zb0004)
+		}
+		for za0002 := range z.Unspared {
+			z.Unspared[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unspared", za0002)
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -232,7 +244,7 @@ func (z *Aligned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Aligned) Msgsize() (s int) {
-	s = 1 + z.Name.Msgsize() + msgp.ArrayHeaderSize + (len(z.Erased) * (12 + msgp.Int64Size + msgp.Int64Size)) + msgp.BoolSize + msgp.Uint8Size + msgp.Int64Size + z.Unspared.Msgsize()
+	s = 1 + z.Name.Msgsize() + msgp.ArrayHeaderSize + (len(z.Erased) * (12 + msgp.Int64Size + msgp.Int64Size)) + msgp.BoolSize + msgp.Uint8Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Unspared) * (msgp.Int64Size))
 	return
 }
 

@@ -6,15 +6,14 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/retention"
 )
 
 // Leaving is a series that a round takes from the group.
 type Leaving struct {
 	ID     uint32
 	Erased []Erasure
-	// Unspared is a value that has gone, although no erasure has its time.
-	Unspared retention.Value
+	// Unspared are the times of values that have gone, although no erasure has them.
+	Unspared []int64
 }
 
 // Leavers returns the series that have the group for their home before a round and another after it, with what they have
@@ -57,7 +56,7 @@ func (s *State) Leavers(before, after cluster.Homes, to cluster.GroupID, since, 
 
 // unsparedSince adds the time before a series' purge time to its erasures, if its logged value may have gone in (since, index].
 // That can happen with no tombstone.
-func (s *State) unsparedSince(r *record, since, index uint64, erased []Erasure) (_ []Erasure, gone retention.Value) {
+func (s *State) unsparedSince(r *record, since, index uint64, erased []Erasure) (_ []Erasure, gone []int64) {
 	then, now := s.sparings.at(r.id, since), s.sparings.at(r.id, index)
 	if now.Index <= since {
 		return erased, gone
@@ -66,8 +65,10 @@ func (s *State) unsparedSince(r *record, since, index uint64, erased []Erasure) 
 	if before > math.MinInt64 {
 		erased = append(erased, Erasure{math.MinInt64, before - 1})
 	}
-	if then.Value.Within(before, math.MaxInt64) && then.Value != now.Value {
-		gone = then.Value
+	for _, v := range then.values().Within(before, math.MaxInt64) {
+		if !slices.Contains(now.values(), v) {
+			gone = append(gone, v.T)
+		}
 	}
 	return erased, gone
 }
