@@ -98,7 +98,7 @@ func (s *server) export(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if onlyMarkers {
+	if scope.Namesakes = scope.IsEverything(); onlyMarkers {
 		scope.Kinds = series.OnlyStale
 	}
 	querier, err := s.querier(scope)

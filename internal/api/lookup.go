@@ -46,6 +46,7 @@ func parseLookup(r *http.Request, p *parsing) (scope *chart.Scope, limit int, er
 	if len(scope.Selectors) == 0 {
 		scope.Selectors = []string{chart.EverySeries}
 	}
+	scope.Namesakes = scope.IsEverything()
 	if err := selectors.narrow(params.Get("within")); err != nil {
 		return nil, 0, err
 	}

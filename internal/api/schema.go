@@ -18,7 +18,7 @@ func (s *server) listSchema(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	scope.Reduce = chart.Reduction{Keep: series.SourceLabels, Others: chart.BlankOthers}
+	scope.Reduce, scope.Namesakes = chart.Reduction{Keep: series.SourceLabels, Others: chart.BlankOthers}, true
 	found, more, err := s.find(w, r, scope, maxListed)
 	if err != nil {
 		return err

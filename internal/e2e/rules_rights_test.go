@@ -65,6 +65,24 @@ func TestEpisodesChangeNoAnswerAboutAField(t *testing.T) {
 	s.wantOnly(s.listing(rootToken, `power{_measurement=~"m|_alerts"}`)(), `"m"`, "_alerts")
 }
 
+func TestWhatIsAboutEverythingHasTheEpisodesWithAFieldsName(t *testing.T) {
+	t.Parallel()
+	s := newGuardedSite(t, 1)
+	s.wantAnswer(0, rootToken, "POST /write?precision=s m,site=north power=2000 120", "204")
+	s.applyAs(rootToken, alertsNamed("power > 1500", "power"))
+	s.awaitText(s.listing(rootToken, `{_measurement="_alerts"}`), `"power"`)
+	for _, request := range []string{"GET /api/v1/series", "GET /api/v1/schema", `GET /api/v1/schema?match={site="north"}`, "GET /query?q=SHOW+MEASUREMENTS"} {
+		s.wantAnswer(0, rootToken, request, "200", "_alerts")
+	}
+	s.wantOnly(s.asRoot("export", "-f", "csv"), "_alerts")
+	s.wantOnly(s.asRoot("export", "-f", "csv", "power"), "!_alerts")
+
+	s.asRoot("rule", "delete", "power")
+	s.awaitText(func() string { return s.asRoot("export", "-f", "csv", `{_measurement="_alerts"}`) }, ",0")
+	s.asRoot("admin", "rename", `{site="north"}`, "--label", "site=south", "--yes")
+	s.wantOnly(s.listing(rootToken, `{_measurement="_alerts"}`)(), "south", "!north")
+}
+
 func TestEpisodesAreOnlyForThoseWhoMayReadTheirSource(t *testing.T) {
 	t.Parallel()
 	s := newGuardedSite(t, 1)

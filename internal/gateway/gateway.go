@@ -228,6 +228,7 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 	q := &query{
 		gw: gw, scope: scope, readable: caller.Readable, spec: stitch.Spec{Start: scope.Start, End: scope.End},
 		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(), words: new(lexicon), traffic: new(traffic),
+		withNamesakes: scope.Namesakes,
 	}
 	q.nodes = gw.cfg.Scatter.NewSession(observer{q})
 	q.nodes.Patience = q.patienceWithCopies

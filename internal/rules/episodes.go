@@ -41,6 +41,8 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 			enders := sources[k : k+1]
 			if r.Alert.IsSilence() {
 				enders = sources
+			} else if !r.readsKind(name.Name) { // a field's other kind only ends its values, and may never have had a point
+				continue
 			}
 			for _, gap := range r.unsparedGaps(name, res) {
 				shadows = append(shadows, shadow{res, gap, len(probes), len(probes) + len(enders)})
@@ -65,6 +67,9 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 			}
 		}
 		if last == math.MaxInt64 && s.most.To == math.MaxInt64 && !r.Alert.IsSilence() {
+			if len(s.of.afterAll) == 0 || s.most.From > s.of.lostUntil {
+				s.of.lostUntil = s.most.From
+			}
 			s.of.afterAll = timesOf(append(s.of.afterAll, s.most))
 			continue
 		}
@@ -74,6 +79,13 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 		r.addClosings(&results[i])
 	}
 	return nil
+}
+
+// readsKind reports whether a condition has an input with the name of a series of numbers, or of text.
+func (p *program) readsKind(name string) bool {
+	return slices.ContainsFunc(p.derived.Inputs, func(in chart.Input) bool {
+		return series.Field(in.Field) == series.Field(name) && (in.Text.Op != "") == series.IsText(name)
+	})
 }
 
 // lostUpTo returns the end of a span, or of a stretch that meets it in which some jobs' sources may have lost points.

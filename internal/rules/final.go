@@ -19,8 +19,9 @@ type finality struct {
 	final times
 	// In doubt, episodes rest on a value that is lost. A rule erases none there, and adds only what continues the stored ones.
 	doubt times
-	// After all points of an input, only the end of an episode that began in those times is in doubt.
-	afterAll times
+	// After all points of an input, only the end of an episode is in doubt that began while any such input still had some.
+	afterAll  times
+	lostUntil int64
 	// In unrecorded times, points may have been lost before there was a record. A rule erases no statistic there.
 	unrecorded times
 	// At sent times, others have brought results that have no points. A rule erases none there.
@@ -96,12 +97,17 @@ func pointsIn(points []chart.Point, span rule.Span) []chart.Point {
 
 // merged returns the points that a result's series should have, in place of some old ones. Before those it has one that may be nil.
 func (res *result) merged(old []chart.Point, before *chart.Point) (all []chart.Point) {
+	lastEnd := int64(math.MinInt64)
+	restsOnLost := func(p *chart.Point) bool { return p != nil && (p.T < res.lostUntil || res.final.has(p.T)) }
 	for points := res.points; len(old)+len(points) > 0; {
 		var p chart.Point
 		if len(points) == 0 || len(old) > 0 && old[0].T <= points[0].T {
 			p, old = old[0], old[1:]
 			isWorkedOut := len(points) > 0 && points[0].T == p.T
-			isLastEnd := p.V == 0 && before != nil && before.V == 1 && res.afterAll.has(p.T) && !res.afterAll.has(before.T)
+			isLastEnd := p.V == 0 && res.afterAll.has(p.T) && restsOnLost(before) && before.V == 1
+			if isLastEnd {
+				lastEnd = p.T
+			}
 			if res.source.From <= p.T && p.T < res.source.To && !isLastEnd && !res.final.has(p.T) && !res.doubt.has(p.T) && !res.sent.has(p.T) &&
 				(isWorkedOut || !res.unrecorded.has(p.T)) {
 				continue
@@ -110,7 +116,8 @@ func (res *result) merged(old []chart.Point, before *chart.Point) (all []chart.P
 			p, points = points[0], points[1:]
 			isTaken, repeats := before != nil && before.T == p.T, before != nil && before.V == p.V
 			isNeedless := (before == nil || repeats) && slices.Contains(res.closings, p.T)
-			if isTaken || isNeedless || res.final.has(p.T) || repeats && (res.doubt.has(p.T) || res.afterAll.has(p.T)) {
+			isDoubtful := res.doubt.has(p.T) || res.afterAll.has(p.T) && (restsOnLost(before) || repeats && before.T == lastEnd)
+			if isTaken || isNeedless || res.final.has(p.T) || repeats && isDoubtful {
 				continue
 			}
 		}

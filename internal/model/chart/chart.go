@@ -52,6 +52,7 @@ type Scope struct {
 	Timeout    time.Duration
 	Reduce     Reduction    // of the selectors' matches, in a listing only
 	Spared     bool         // a listing counts the values that retention has spared as points
+	Namesakes  bool         // selectors also bring the episodes that have a field's name, as the request is for all, or keeps measurements apart
 	Client     string       // groups requests for fair queueing
 	After      *Place       // of an export: the last point of one that broke off
 	Types      bool         // an export ends each name with its series.Type.Mark
@@ -70,6 +71,9 @@ const EverySeries = `{__name__!=""}`
 
 // Empty reports whether the scope names no series.
 func (s *Scope) Empty() bool { return len(s.Selectors)+len(s.Exact)+len(s.Derived) == 0 }
+
+// IsEverything reports whether the scope has just the selector of one that names no series.
+func (s *Scope) IsEverything() bool { return slices.Equal(s.Selectors, []string{EverySeries}) }
 
 // Whole returns all of the scope, as an error lists it when nothing narrower is known to be unreachable.
 func (s *Scope) Whole() []cluster.Gap {

@@ -29,7 +29,7 @@ func (s *Session) scope(sel Selection) (*chart.Scope, error) {
 	if len(sel.Labels) == 0 || sel.Start >= sel.End {
 		return nil, nil
 	}
-	scope := &chart.Scope{Start: sel.Start, End: sel.End, Timeout: chart.DefaultTimeout, Client: s.client}
+	scope := &chart.Scope{Start: sel.Start, End: sel.End, Timeout: chart.DefaultTimeout, Client: s.client, Namesakes: true}
 	var budget selector.Budget
 	for _, text := range sel.Labels.Selectors() {
 		if err := budget.AddSelectors(text); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -106,7 +107,7 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (*Plan, error
 
 // list returns the moves of points and of stale markers.
 func (c *Change) list(ctx context.Context, cluster *client.Client) (moves []*Move, _ error) {
-	scope := client.Scope{Selectors: c.Selectors, Start: c.Start, End: c.End, Type: client.All}
+	scope := client.Scope{Selectors: withEpisodes(c.Selectors), Start: c.Start, End: c.End, Type: client.All}
 	add := func(m *Move) (err error) {
 		moves, err = c.appendMove(moves, m)
 		return err
@@ -119,6 +120,17 @@ func (c *Change) list(ctx context.Context, cluster *client.Client) (moves []*Mov
 		return nil, err
 	}
 	return moves, c.checkRetention(ctx, moves)
+}
+
+// withEpisodes spells out the episodes of the selectors that list no names, since a query leaves out those that have a field's.
+func withEpisodes(selectors []string) []string {
+	all := slices.Clone(selectors)
+	for _, text := range selectors {
+		if sel, err := selector.Parse(text); err == nil && sel.ListedNames() == nil && sel.MayPickEpisodes() && !sel.NamesEpisodes() {
+			all = append(all, selector.OnlyEpisodes(text))
+		}
+	}
+	return all
 }
 
 // appendMove gives a move its To, and leaves it out if that is no other series.
