@@ -23,6 +23,7 @@ type localCmd struct {
 	Seed      uint64        `default:"1" help:"Chooses the nodes to harm. The requests and their timing differ from run to run."`
 	Rate      int           `default:"100" help:"Writes a second."`
 	RowRate   int           `default:"33" help:"Further writes a second, to devices of many fields."`
+	Rules     bool          `help:"Also store statistics and episodes, and compare them with their points at the end."`
 	SlowNodes bool          `help:"Do not judge waits and failed requests, as for nodes that were built with the race detector."`
 }
 
@@ -32,6 +33,9 @@ func (c *localCmd) Run(ctx context.Context) error {
 	if c.Long && c.Slice < 24*time.Hour {
 		// Their windows would fill the index, and the model of the long series knows no refusal but a conflict.
 		return errors.New("--long needs a --slice of 24h or more")
+	}
+	if c.Rules && c.From+c.Previous != "" {
+		return errors.New("--rules needs a cluster that begins on this release")
 	}
 	if c.Fault != nil {
 		c.Direct = slices.ContainsFunc(c.Fault, rig.IsOverload)
@@ -48,7 +52,7 @@ func (c *localCmd) Run(ctx context.Context) error {
 	others.Dir, others.Fault = filepath.Join(c.Dir, "faults"), c.Faults()
 	others.CoreEach = false
 	overloads.Dir, overloads.From, overloads.Direct = filepath.Join(c.Dir, "overloads"), "", true
-	overloads.Long, overloads.Cold, overloads.Wide, overloads.RowRate = false, false, false, 0
+	overloads.Long, overloads.Cold, overloads.Wide, overloads.Rules, overloads.RowRate = false, false, false, false, 0
 	overloads.Fault = slices.DeleteFunc(overloads.Faults(), func(name string) bool { return !rig.IsOverload(name) })
 	if len(overloads.Fault) == 0 {
 		return others.Run(ctx)
@@ -85,7 +89,7 @@ func (c *localCmd) record(ctx context.Context) (err error) {
 		defer stop()
 		harmed <- c.harm(ctx, &cluster)
 	}()
-	cluster.Client.RowRate = c.RowRate
+	cluster.Client.RowRate, cluster.Client.Rules = c.RowRate, c.Rules
 	l := load.Run(loading, cluster.Client, c.Rate)
 	if err := <-harmed; err != nil {
 		return err

@@ -70,9 +70,12 @@ func (c *remoteCmd) Run(ctx context.Context) error {
 }
 
 func finish(ctx context.Context, l *load.Load) error {
-	ctx, cancel := context.WithTimeout(ctx, recovery)
+	limited, cancel := context.WithTimeout(ctx, recovery)
 	defer cancel()
-	return l.Finish(ctx)
+	if err := l.Finish(limited); err != nil {
+		return err
+	}
+	return l.FinishRules(ctx)
 }
 
 type verifyCmd struct {

@@ -25,7 +25,7 @@ func must(t *testing.T, err error) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	run := localCmd{Options: rig.Options{Nodes: 4, Slice: time.Minute}, Calm: 500 * time.Millisecond, Rate: 40}
+	run := localCmd{Options: rig.Options{Nodes: 4, Slice: time.Minute}, Calm: 500 * time.Millisecond, Rate: 40, Rules: true}
 	run.Fault = []string{
 		"kill", "pause", "cut-off", "old-disk", "damaged-slices", "kill-all", "retention", "empty-disk", "old-majority", "torn-log", "import", "refusals", "join",
 		"deadlock-and-stop", "raft-deadlock",
@@ -37,7 +37,8 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"remote writes", "reads in InfluxQL", "look-ups compared", "gaps compared", "aggregates compared", "neighbours compared", "derived charts compared",
 		"patched lines compared, lttb-time", "patched lines compared, m4",
 		"charts compared, lttb-time on the grid", "charts compared, m4 on the grid",
-		"patched lines compared, lttb-time on the grid", "patched lines compared, m4 on the grid")
+		"patched lines compared, lttb-time on the grid", "patched lines compared, m4 on the grid",
+		"late points under rules", "deletes under rules", "statistics compared", "statistics compared, of statistics", "starts and ends of episodes compared")
 }
 
 func TestPromisesHoldForDevicesOfManyFields(t *testing.T) {

@@ -79,6 +79,10 @@ const (
 	Delete     Kind = "delete"
 	BadDelete  Kind = "bad-delete" // it must be refused
 
+	// These are about the devices that rules read. Method says what a change does.
+	RuledChange Kind = "ruled-change"
+	RuledRead   Kind = "ruled-read"
+
 	// These are about the long device. Method says what they do.
 	LongChange Kind = "long-change"
 	LongRead   Kind = "long-read"
@@ -86,6 +90,9 @@ const (
 
 // Revoked is the Method of a request of kind Access whose token has been revoked.
 const Revoked = "uses of revoked tokens"
+
+// Ruled reports whether requests of this kind are about the devices that rules read.
+func (k Kind) Ruled() bool { return k == RuledChange || k == RuledRead }
 
 // Long reports whether requests of this kind are about the long device.
 func (k Kind) Long() bool { return k == LongChange || k == LongRead }
@@ -178,9 +185,10 @@ type Op struct {
 	// Probes is a read that failed, and did not list what this one asks for as unreachable.
 	Probes int `json:",omitempty"`
 
-	Sheet     *sheet.Sheet `json:",omitempty"`
-	Edit      *sheet.Op    `json:",omitempty"` // a read has the times of the chart that took its snapshot
-	Disagrees string       `json:",omitempty"` // how answers about a sheet, the long device, derived series or named tokens are wrong
+	Sheet     *sheet.Sheet   `json:",omitempty"`
+	Edit      *sheet.Op      `json:",omitempty"` // a read has the times of the chart that took its snapshot
+	Disagrees string         `json:",omitempty"` // how answers about a sheet, the long device, derived series, named tokens or rules are wrong
+	Compared  map[string]int `json:",omitempty"` // how many results of rules a read has judged, by kind
 
 	Status       int       // zero if no whole answer came
 	Error        string    `json:",omitempty"`

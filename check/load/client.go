@@ -42,6 +42,8 @@ type Client struct {
 	Wide bool
 	// RowRate is how many further writes a second go to devices of many fields.
 	RowRate int
+	// Rules adds devices with statistics and an alert.
+	Rules bool
 	// Command runs the shardline program, and Backups is a store for it. With both, the load has long series.
 	Command func(ctx context.Context, args ...string) error
 	Backups string
@@ -197,7 +199,7 @@ type decoder interface {
 
 // send posts a request to a node, or gets it if it has a query string, and records op with the answer.
 func (c *Client) send(n *node, names decoder, op *history.Op, path string, header http.Header, body []byte) {
-	if op.Batch != 0 || op.Edit != nil || op.Kind == history.Seal {
+	if op.Batch != 0 || op.Edit != nil || op.Kind == history.Seal || op.Kind == history.RuledChange {
 		c.writing.RLock()
 		defer c.writing.RUnlock()
 	}

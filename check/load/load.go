@@ -26,6 +26,7 @@ type Load struct {
 	guests    atomic.Int64
 	tasks     sync.WaitGroup
 	long      *longDevice // or nil
+	ruling    *ruling     // likewise
 
 	mu        sync.Mutex
 	boards    []*board
@@ -53,6 +54,9 @@ func Run(ctx context.Context, client *Client, rate int) *Load {
 	l.every(ctx, 40*gap, 4, (&logbook{Load: l}).act)
 	l.every(ctx, 2*time.Second, 1, l.seal)
 	l.every(ctx, time.Second, 12, l.hostGuest)
+	if client.Rules {
+		l.startRules(ctx)
+	}
 	if client.Command != nil {
 		l.long = l.newLongDevice()
 		l.tasks.Go(func() { l.long.tend(ctx) })

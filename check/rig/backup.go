@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/check/ruled"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
@@ -56,8 +57,9 @@ func (s *strike) backUpWithKill(store string) (digest string, err error) {
 	return digest, errors.Join(<-done, s.start(s.Nodes...))
 }
 
+// digestOfAll leaves out the results of rules, which go on while writes wait.
 func (s *strike) digestOfAll(url string) (string, error) {
-	hash, export := sha256.New(), s.shardline(s.ctx, "export", "--format", "csv", `{__name__!=""}`, "--url", url)
+	hash, export := sha256.New(), s.shardline(s.ctx, "export", "--format", "csv", `{__name__!="",`+ruled.NoResults+"}", "--url", url)
 	var messages strings.Builder
 	export.Stdout, export.Stderr = hash, &messages
 	if err := export.Run(); err != nil {

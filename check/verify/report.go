@@ -39,6 +39,7 @@ const (
 	Unrefused   Rule = "a delete that must be refused was not"
 	Erased      Rule = "answers about deleted points disagree"
 	Long        Rule = "an answer about long series follows from no state that they had"
+	Results     Rule = "a rule's results are not those of its points"
 	Form        Rule = "an answer is malformed"
 	Unfinished  Rule = "a board could not be read at the end"
 )

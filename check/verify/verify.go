@@ -42,6 +42,8 @@ func History(h *history.History, faultsKnown bool) *Report {
 	checkLong(r, ops)
 	checkDerived(r, ops)
 	checkAccess(r, ops)
+	checkRules(r, ops)
+	ops = slices.DeleteFunc(ops, func(op *history.Op) bool { return op.Kind.Ruled() }) // the others have the same kinds of request
 	onBoards := slices.DeleteFunc(slices.Clone(ops), func(op *history.Op) bool {
 		return op.Sheet != nil || op.Kind.Long() || op.Kind == history.Derived || op.Kind == history.Access
 	})
