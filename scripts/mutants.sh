@@ -366,7 +366,7 @@ choose() {
       ;;
     copied-damage)
       tests=(./internal/storage/holder)
-      set -- storage/holder/merge.go 'if !copied[i] {' 'if !copied[i] || true {'
+      set -- storage/holder/merge.go 'if !copied[i] &&' 'if true &&'
       ;;
     buried-seal)
       tests=(./internal/storage/state)

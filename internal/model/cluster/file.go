@@ -35,6 +35,10 @@ type FileRef struct {
 	Salt     uint16  // of a slice of version 5, which needs Version8
 }
 
+// NeedsSalt reports whether a slice is worth coding again just for checksums that name it. Another file's block passes for its own
+// only at the same offset in the same layout, which is likely enough only in a small one.
+func (r *FileRef) NeedsSalt() bool { return r.Salt == 0 && r.Size <= 1<<20 }
+
 // Windows returns the length of a file's span.
 func (r *FileRef) Windows() int64 { return max(1, int64(r.Span)) }
 

@@ -129,6 +129,22 @@ func TestLinesShrinkOnceTheVersionRises(t *testing.T) {
 	})
 }
 
+func TestSmallSlicesGetASaltOnceTheVersionRises(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, linesShape(cluster.Version7), func(r *rig) {
+			r.upgradeAllUnderHold()
+			r.postAllLines()
+			r.lineBytes(slice.Version4)
+			r.hold(false)
+			r.requireVersion(cluster.NewestVersion)
+			r.awaitRest()
+			r.lineBytes(slice.Version5)
+			r.requireLines()
+		})
+	})
+}
+
 func TestAnOffloadedSliceKeepsItsFormat(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {

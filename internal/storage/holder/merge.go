@@ -135,7 +135,7 @@ func (m *merger) run(ctx context.Context) error {
 	// A copied run was not checked, and its damage would now reach every holder. The check comes last, since a page
 	// that was sound in the cache may have been read again from the disk.
 	for i, f := range m.files {
-		if !copied[i] {
+		if !copied[i] && !m.mayHoldAnothersBytes(i) {
 			continue
 		}
 		if err := f.Verify(m.Inputs[i].Checksum); err != nil {
@@ -143,6 +143,13 @@ func (m *merger) run(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// mayHoldAnothersBytes reports whether only its whole checksum shows that an input is the right file. A merge with a Clip reads
+// only a part of a large one.
+func (m *merger) mayHoldAnothersBytes(input int) bool {
+	ref := &m.Inputs[input]
+	return m.Format >= slice.Version5 && ref.Salt == 0 && !ref.Offloaded() && (m.Clip == nil || ref.NeedsSalt())
 }
 
 // cutsBetween reports whether two series must lie in different files.
@@ -161,7 +168,7 @@ func (m *merger) filesToCopyFrom() []bool {
 	}
 	marks := make([]bool, len(m.files))
 	for i, f := range m.files {
-		marks[i] = 2*alone[i] >= f.Len() && m.keepsFormat(f.Version())
+		marks[i] = 2*alone[i] >= f.Len() && m.keepsFormat(f.Version()) && (m.Format < slice.Version5 || !m.Inputs[i].NeedsSalt())
 	}
 	return marks
 }

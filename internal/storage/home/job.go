@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/manifest"
-	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/state"
+	"github.com/shardline/shardline/internal/storage/upkeep"
 )
 
 // runJob logs the start of a job, lets work make its files, and logs the entry that work returns.
@@ -99,15 +99,7 @@ const clockSlack = time.Minute
 func (s *Service) present() int64 { return s.Runtime.Wall().Add(clockSlack).UnixNano() }
 
 // sliceFormat returns the format of new slices. Every job takes it from here.
-func (s *Service) sliceFormat() int {
-	switch t := s.Control.Topology(); {
-	case t.Has(cluster.Version8):
-		return slice.Version5
-	case t.Has(cluster.Version7):
-		return slice.Version4
-	}
-	return 0
-}
+func (s *Service) sliceFormat() int { return upkeep.Format(s.Control.Topology()) }
 
 // newFiles returns a function that takes a job's columns, in series order, and one that returns its files.
 func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use space.Use,

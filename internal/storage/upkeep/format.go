@@ -12,30 +12,50 @@ import (
 // leastGainfulRun is about the shortest run that takes less in version 4 of the format.
 const leastGainfulRun = 32
 
-// outdated reports whether a slice on the disks may gain by version 4, as far as its listing tells. Long runs get better
-// sieves. Others gain only by costly times or wide values, which a file under half a byte a point has few of.
-func outdated(f *state.FileInfo) bool {
-	if !f.Live || f.Ref.Format >= slice.Version4 || f.Ref.Offloaded() || f.Ref.ID.Kind() != cluster.SliceFile {
+// outdated reports whether a slice on the disks may gain by the formats up to one, as far as its listing tells. In version 4, long runs
+// get better sieves. Others gain only by costly times or wide values, which a file under half a byte a point has few of.
+func outdated(f *state.FileInfo, format int) bool {
+	switch {
+	case !f.Live || f.Ref.Offloaded() || f.Ref.ID.Kind() != cluster.SliceFile:
+		return false
+	case format >= slice.Version5 && f.Ref.NeedsSalt():
+		return true
+	case format < slice.Version4 || f.Ref.Format >= slice.Version4:
 		return false
 	}
 	return f.LongestRun >= sift.MinPoints || f.LongestRun >= leastGainfulRun && 2*f.Ref.Size >= f.Points
 }
 
-// upgrades reports whether a window's outdated slices are rewritten. A rewrite may take their neighbours too, so none
-// may be offloaded.
-func (s *Scheduler) upgrades(files []*file) bool {
-	return s.Layout().Has(cluster.Version7) && !slices.ContainsFunc(files, func(f *file) bool { return f.Ref.Offloaded() })
+// Format returns the newest of slices that a cluster can write, or zero if that is below version 4.
+func Format(t *cluster.Topology) int {
+	switch {
+	case t.Has(cluster.Version8):
+		return slice.Version5
+	case t.Has(cluster.Version7):
+		return slice.Version4
+	}
+	return 0
 }
 
-// observeFormat has the windows with outdated slices planned again, once the cluster can write version 4.
+// formatFor returns that to which a window's outdated slices are rewritten, or zero. A rewrite may take their neighbours
+// too, so none may be offloaded.
+func (s *Scheduler) formatFor(files []*file) int {
+	if slices.ContainsFunc(files, func(f *file) bool { return f.Ref.Offloaded() }) {
+		return 0
+	}
+	return Format(s.Layout().Topology)
+}
+
+// observeFormat has the windows with outdated slices planned again, each time that the cluster can write a newer one.
 func (s *Scheduler) observeFormat() {
-	if s.upgrading || !s.Layout().Has(cluster.Version7) {
+	format := Format(s.Layout().Topology)
+	if format <= s.seenFormat {
 		return
 	}
-	s.upgrading = true
+	s.seenFormat = format
 	var files []*file
 	for _, f := range s.state.FilesOf(cluster.SliceFile) {
-		if outdated(&f) {
+		if outdated(&f, format) {
 			files = append(files, &file{FileInfo: f})
 		}
 	}

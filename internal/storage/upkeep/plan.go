@@ -54,7 +54,7 @@ type policy struct {
 	written    bool // it is the newest window, and is not quiet
 	mayFinish  bool // it is quiet or the newest; any other is being loaded
 	present    bool // its time is now, or has only just ended
-	upgrades   bool // outdated files are rewritten
+	format     int  // to which outdated files are rewritten, or zero
 	clock      clock
 	aged       uint64 // a log index of some seconds ago
 }
@@ -87,15 +87,15 @@ func wasteful(f *file) bool {
 
 // lacks is the one test of whether a file must be rewritten for its own sake: it has an old format, or lacks a summary
 // that belongs in it. What seals and merges leave without tiers in the window that is being written will be merged again.
-func lacks(f *state.FileInfo, written, upgrades bool) bool {
+func lacks(f *state.FileInfo, written bool, format int) bool {
 	passing := written && f.Ref.Stage == cluster.LacksTiers && f.From != f.Added
-	return f.Live && f.Ref.Stage != cluster.Finished && !passing || upgrades && !written && outdated(f)
+	return f.Live && f.Ref.Stage != cluster.Finished && !passing || !written && outdated(f, format)
 }
 
 // planFinish takes neighbours of one layer. It leaves a file that has just come, which may be the first of a load.
 func (p policy) planFinish(layers []*layer) *task {
 	due := func(f *file) bool {
-		return p.mayFinish && lacks(&f.FileInfo, p.written, p.upgrades) && (f.Added <= p.aged || f.Ref.Stage == cluster.OldFormat)
+		return p.mayFinish && lacks(&f.FileInfo, p.written, p.format) && (f.Added <= p.aged || f.Ref.Stage == cluster.OldFormat)
 	}
 	for _, l := range layers {
 		from := slices.IndexFunc(l.files, due)

@@ -47,7 +47,7 @@ type Scheduler struct {
 
 	lookAt     time.Duration // when to look again for files that lack something
 	seen, aged uint64        // the log index at the last look, and at the one before
-	upgrading  bool          // the windows with outdated slices have been unsettled
+	seenFormat int           // the windows with slices that it outdates have been unsettled
 }
 
 // lane runs one task at a time.
@@ -255,9 +255,9 @@ func (s *Scheduler) collect(l *lane) {
 
 // UnfinishedBytes returns the size of the files that are due to be rewritten for their own sake, or merged into other spans.
 func (s *Scheduler) UnfinishedBytes() (bytes int64) {
-	upgrades := s.Layout().Has(cluster.Version7)
+	format := Format(s.Layout().Topology)
 	for _, f := range s.state.Files() {
-		if lacks(&f, f.Window == s.written.Load(), upgrades) || f.Live && s.mayRespan(f.Ref.ID) {
+		if lacks(&f, f.Window == s.written.Load(), format) || f.Live && s.mayRespan(f.Ref.ID) {
 			bytes += f.Ref.Size
 		}
 	}

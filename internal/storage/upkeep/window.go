@@ -98,7 +98,7 @@ func (s *Scheduler) plan(w *window) {
 	waits := s.awaitsSurvey(w)
 	p := policy{
 		filePoints: int64(s.FilePoints), quiet: w.quiet && !waits, written: newest && !w.quiet, mayFinish: (w.quiet || newest) && !waits,
-		aged: s.aged, clock: clockOf(s.group, s.Layout().SliceNanos), upgrades: s.upgrades(files),
+		aged: s.aged, clock: clockOf(s.group, s.Layout().SliceNanos), format: s.formatFor(files),
 	}
 	lately := s.Runtime.Wall().UnixNano() - p.clock.lengths[1] // so that its last seals meet the clock too
 	p.present = w.id.First >= cluster.WindowOf(lately, s.Layout().SliceNanos)
@@ -113,7 +113,7 @@ func (s *Scheduler) plan(w *window) {
 
 func (w *window) plan(files []*file, p policy) {
 	w.stale, w.waiting = false, nil
-	w.lacking = slices.ContainsFunc(files, func(f *file) bool { return lacks(&f.FileInfo, p.written, p.upgrades) })
+	w.lacking = slices.ContainsFunc(files, func(f *file) bool { return lacks(&f.FileInfo, p.written, p.format) })
 	t := p.plan(newerThan(w.running, files))
 	if t == nil {
 		return
