@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -96,10 +95,10 @@ func TestADropWaitsForCopiesThatWereRead(t *testing.T) {
 	}
 	c.rot(t, 1, ref)
 	c.rot(t, 2, ref)
-	if has, err := c.stores[3].PresentOn(t.Context(), 2, []Question{{ref, sched.Real.Now()}}); err != nil || len(has.Sound) > 0 {
+	if has, err := c.stores[3].PresentOn(t.Context(), 2, []Question{{ref, c.stores[3].cfg.Runtime.Now()}}); err != nil || len(has.Sound) > 0 {
 		t.Errorf("of a rotten copy, its holder says %+v, %v", has, err)
 	}
-	since := sched.Real.Now()
+	since := c.stores[3].cfg.Runtime.Now()
 	if err := c.drop(t.Context(), 3, ref, since); err == nil || !c.stores[3].Has(ref.ID) {
 		t.Fatalf("the last sound copy was dropped: %v", err)
 	}
