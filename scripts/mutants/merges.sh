@@ -21,3 +21,5 @@ mutant merge-divided storage/holder/tally.go 'case t.isDivided():' 'case false:'
 mutant merge-undecided storage/holder/tally.go 'if t.isDivided() {' 'if false {' ./internal/storage/holder -run DecidesBetween
 mutant dense-unsealed storage/home/seal.go 'r.isDense(stats) && !r.headIsLarge(stats) || ' '' ./internal/storage/home -run BusySeries
 mutant dense-unbounded storage/home/room.go '(!long || !r.isTooLong(stats))' 'true' ./internal/storage/home -run CannotBeSealed
+mutant move-of-merged storage/repair/move.go '!p.State.HasFile(f.Ref.ID)' 'false' ./internal/sim/promises -run BeforeItsTurnToMove
+mutant transfer-whole-runs storage/home/transfer_copy.go 'if count <= most {' 'if true {' ./internal/sim/promises -run LongRunInPieces

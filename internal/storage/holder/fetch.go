@@ -165,21 +165,22 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, g gait) error {
 	if ref.Offloaded() {
 		return s.recall(ctx, ref, g)
 	}
-	err := errors.New("no other node holds it")
+	var failures []error // of each holder, since the last may only be one that has yet to get its copy
 	for _, node := range s.cfg.Scatter.Peers.Rank(s.leastUsedFirst(ref)) {
 		if node == s.cfg.Net.Self() || ctx.Err() != nil {
 			continue
 		}
 		s.countPull(node, 1)
-		err = s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, g) })
+		err := s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, g) })
 		s.countPull(node, -1)
 		if err == nil {
 			return nil
 		} else if errors.Is(err, errWrongChecksum) {
 			s.accuse(ctx, node, ref)
 		}
+		failures = append(failures, err)
 	}
-	return fmt.Errorf("fetch slice %v: %w", ref.ID, err)
+	return fmt.Errorf("fetch slice %v: %w", ref.ID, cmp.Or(errors.Join(failures...), errors.New("no other node holds it")))
 }
 
 func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, g gait) error {

@@ -107,7 +107,8 @@ func (s *Store) serveFind(ctx context.Context, req *findRequest) (*findReply, er
 	})
 }
 
-// Points returns the whole run of each probe.
+// Points returns the whole run of each probe. From cluster.Version8 on, a probe may have two ranks in place of times, for the points
+// from the first up to the second.
 func (s *Store) Points(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe) ([]manifest.Points, error) {
 	runs := make([]manifest.Points, len(probes))
 	return runs, probe(ctx, s, pointsMethod, files, probes, func(reply *pointsReply, origin []int, from, to int) {
@@ -120,7 +121,14 @@ func (s *Store) Points(ctx context.Context, files []cluster.FileRef, probes []ma
 func (s *Store) servePoints(ctx context.Context, req *findRequest) (*pointsReply, error) {
 	reply := &pointsReply{Runs: make([]manifest.Points, len(req.Probes))}
 	return reply, s.eachRun(ctx, req, func(i int, run *slice.Run) (err error) {
-		reply.Runs[i].T, reply.Runs[i].V, err = run.AppendPoints(nil, nil, 0, run.Len())
+		from, to := int64(0), int64(run.Len())
+		if ranks := req.Probes[i].Times; len(ranks) == 2 {
+			from, to = ranks[0], ranks[1]
+		}
+		if from < 0 || from > to || to > int64(run.Len()) {
+			return fmt.Errorf("series %d has no points of the ranks %d to %d in a run of %d", run.ID(), from, to, run.Len())
+		}
+		reply.Runs[i].T, reply.Runs[i].V, err = run.AppendPoints(nil, nil, int(from), int(to))
 		return err
 	})
 }

@@ -211,7 +211,7 @@ func (r *replica) stagePart(ctx context.Context, step *stagedStep, req *StageReq
 // beginStep opens the step's job, if the group has the memory for its series and windows.
 func (r *replica) beginStep(ctx context.Context, step *stagedStep, begin *state.Begin, req *StageRequest) (ids []uint32, _ error) {
 	part := req.Part
-	lookups, err := r.lookups(part)
+	lookups, err := r.state.Describe(part)
 	if err != nil {
 		return nil, err
 	}

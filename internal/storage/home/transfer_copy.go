@@ -33,9 +33,26 @@ type pageCopy struct {
 	builder *batch.Builder // may have a few points from earlier pages, and keep some for later ones
 }
 
+// pageRun is a run, or so many of its points as Count says.
 type pageRun struct {
 	regroup.ChangedRun
-	of *regroup.Changed
+	of    *regroup.Changed
+	ranks []int64 // as for holder.Store.Points; nil for a whole run
+}
+
+// appendPieces cuts a run into pieces of at most so many points. A whole one may unpack to hundreds of megabytes.
+func appendPieces(runs []pageRun, whole pageRun, most int64) []pageRun {
+	count := int64(whole.Count)
+	if count <= most {
+		return append(runs, whole)
+	}
+	for from := int64(0); from < count; from += most {
+		piece := whole
+		piece.Count = min(most, count-from)
+		piece.ranks = []int64{from, from + piece.Count}
+		runs = append(runs, piece)
+	}
+	return runs
 }
 
 func (p *pageCopy) run(ctx context.Context) error {
@@ -46,10 +63,14 @@ func (p *pageCopy) run(ctx context.Context) error {
 		return err
 	}
 	var runs []pageRun
+	most := int64(p.writePoints())
+	if !p.svc.Control.Topology().Has(cluster.Version8) { // an older holder sends only whole runs
+		most = math.MaxInt64
+	}
 	for i := range p.page.Series {
 		one := &p.page.Series[i]
 		for _, run := range one.Runs {
-			runs = append(runs, pageRun{run, one})
+			runs = appendPieces(runs, pageRun{ChangedRun: run, of: one}, most)
 		}
 	}
 	// A write then has few windows, and so makes few files.
@@ -142,7 +163,7 @@ func (p *pageCopy) copyRuns(ctx context.Context, runs []pageRun) error {
 func (p *pageCopy) read(ctx context.Context, runs []pageRun) (points []manifest.Points, _ error) {
 	probes := make([]manifest.Probe, len(runs))
 	for i, run := range runs {
-		probes[i] = manifest.Probe{File: run.File, Series: run.of.ID}
+		probes[i] = manifest.Probe{File: run.File, Series: run.of.ID, Times: run.ranks}
 	}
 	err := p.persist(ctx, func(ctx context.Context) (err error) {
 		points, err = p.svc.Store.Points(ctx, p.page.Files, probes)

@@ -168,6 +168,9 @@ func (p *pass) move(ctx context.Context, f state.FileInfo) ([]cluster.NodeID, er
 	if err == nil {
 		return wanted, nil
 	}
+	if !p.State.HasFile(f.Ref.ID) { // it was merged away while it waited for its turn, and its holders have deleted it
+		return nil, nil
+	}
 	if holders := withCopies(l, f.Ref, made); len(holders) > l.ActiveCopies(f.Ref) {
 		return holders, err
 	}

@@ -79,10 +79,22 @@ type lookedUp struct {
 // Lookups returns what must be read for a part. known may be nil.
 // It fails with cluster.BadRequest if the part cannot be decoded.
 func (s *State) Lookups(part []byte, known *ProbedFiles) (*Lookups, error) {
+	return s.lookups(part, 0, known)
+}
+
+// Describe is Lookups with no probes, for a part that replaces what the files have.
+func (s *State) Describe(part []byte) (*Lookups, error) {
+	return s.lookups(part, noFiles, nil)
+}
+
+// noFiles is an index after which none has been added.
+const noFiles = math.MaxUint64
+
+func (s *State) lookups(part []byte, since uint64, known *ProbedFiles) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	short := s.newShortener(len(part))
-	l, err := s.lateLookups(part, 0, known, short)
+	l, err := s.lateLookups(part, since, known, short)
 	if short.finish(l); err != nil {
 		l.dropShort()
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", s.group, err)
@@ -111,7 +123,7 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, short
 		if col.NewDevice {
 			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
 		}
-		shortening, late := leading && !short.failed, col.T[0] <= s.SealedLast
+		shortening, late := leading && !short.failed, since != noFiles && col.T[0] <= s.SealedLast
 		integers := leading && col.Type == series.Integer
 		if !shortening && !late && !integers {
 			if !leading {

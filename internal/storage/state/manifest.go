@@ -343,6 +343,13 @@ func (s *State) FilesUnless(version uint64) (list FileList, changed bool) {
 	return FileList{s.manifest.infos(cluster.SliceFile), s.Applied, s.manifest.version}, true
 }
 
+// HasFile reports whether any snapshot still needs a file.
+func (s *State) HasFile(id cluster.FileID) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest.find(id) != nil
+}
+
 // Files returns the files of all kinds, by ID.
 func (s *State) Files() []FileInfo {
 	s.mu.RLock()

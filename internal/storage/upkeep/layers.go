@@ -19,8 +19,8 @@ type file = state.LiveFile
 type layer struct {
 	added  uint64
 	files  []*file // by series
-	points int64 // as a weight
-	last   int64 // the time of its latest point
+	points int64   // as a weight
+	last   int64   // the time of its latest point
 }
 
 // layersOf returns layers in the order of their names. Files of different jobs that share series get different layers.
