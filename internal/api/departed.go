@@ -67,7 +67,7 @@ func (s *server) shed(ctx context.Context, in *input, points int) error {
 		}
 		return refusal
 	}
-	if _ = sched.Sleep(ctx, s.Runtime, write.CloseGrace); p.Departed() {
+	if _ = sched.Sleep(ctx, s.Runtime, s.Line.RefusalWait(&p.Sender, points)); p.Departed() {
 		return nil
 	}
 	return refusal

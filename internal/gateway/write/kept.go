@@ -39,9 +39,13 @@ type keeper struct {
 	most int64
 	log  *slog.Logger
 
-	quick, slow retries // see Post.slow
-	closed      bool
-	stats       KeptStats
+	quick, slow      retries // see Post.slow
+	stopping, closed bool
+	stats            KeptStats
+
+	aside                retries
+	asideBytes, stepping int64            // of all posts of that kind, and of those that are about to be
+	bySum                map[uint64]*Post // the resting ones
 
 	familiar, unfamiliar tokenQueue
 
@@ -61,12 +65,18 @@ func (k *keeper) kindOf(p *Post) *retries {
 	if p.keptSlow {
 		return &k.slow
 	}
+	if p.aside {
+		return &k.aside
+	}
 	return &k.quick
 }
 
-func (r *retries) take() *Post {
-	r.bytes -= r.resting[0].Bytes
-	return takeFirst(&r.resting)
+func (k *keeper) take(r *retries) *Post {
+	p := takeFirst(&r.resting)
+	if r.bytes -= p.Bytes; k.bySum[p.sum] == p {
+		delete(k.bySum, p.sum)
+	}
+	return p
 }
 
 // answerFailure tells a post's sender, or keeps the post if that has left.
@@ -74,6 +84,11 @@ func (l *Line) answerFailure(p *Post, err error) {
 	if p.kept {
 		l.retry(p, err)
 		return
+	}
+	if p.steppingBytes > 0 {
+		l.mu.Lock()
+		l.keeper.stepping -= p.steppingBytes
+		l.mu.Unlock()
 	}
 	if !p.Patient && p.Departed() {
 		l.keepReadable(p)
@@ -108,7 +123,7 @@ func (l *Line) Keep(from Sender, parts Parts) {
 	if p.Bytes, p.kept, p.Unchecked = p.Bytes+postBytes, true, from.Unchecked; p.Unchecked != nil {
 		p.Bytes += p.Unchecked.Bytes
 	}
-	p.slow = l.way.Load().looksSlow(p)
+	p.slow, p.sum = l.way.Load().looksSlow(p), parts.sum()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	k, now := &l.keeper, l.rt.Now()
@@ -118,7 +133,11 @@ func (l *Line) Keep(from Sender, parts Parts) {
 		k.lose(&k.stats.Dropped, from.Client, errStopping, now)
 	case p.Bytes > k.most:
 		k.lose(&k.stats.Dropped, from.Client, errTooLarge, now)
+	case k.absorb(p):
 	default:
+		if p.aside = now-p.Arrived >= asideAfter && !p.slow && p.Unchecked == nil && k.hasRoomAside(p.Bytes); p.aside {
+			k.asideBytes += p.Bytes
+		}
 		l.posts, l.bytes = l.posts+1, l.bytes+p.Bytes
 		k.stats.Kept, k.stats.KeptBytes = k.stats.Kept+1, k.stats.KeptBytes+p.Bytes
 		if p.Unchecked != nil {
@@ -127,7 +146,7 @@ func (l *Line) Keep(from Sender, parts Parts) {
 			k.rest(p, now)
 		}
 	}
-	for k.stats.KeptBytes > k.most {
+	for k.stats.KeptBytes-k.asideBytes > k.most {
 		l.discard(k.takeFirstToGo(), errTooManyKept, now)
 	}
 }
@@ -144,7 +163,7 @@ func (k *keeper) takeFirstToGo() *Post {
 	case len(waiting) > 0 && (len(larger.resting) == 0 || waiting[0].Arrived < larger.resting[0].Arrived):
 		return takeFirst(&k.familiar.posts)
 	}
-	return larger.take()
+	return k.take(larger)
 }
 
 // discard ends a kept post that is in no list, and is not being tried. It needs l.mu.
@@ -219,7 +238,7 @@ func (parts Parts) byDevice() (writes []Parts) {
 func (k *keeper) rest(p *Post, now time.Duration) {
 	p.since, p.keptSlow = now, p.slow
 	r := k.kindOf(p)
-	r.resting, r.bytes = append(r.resting, p), r.bytes+p.Bytes
+	r.resting, r.bytes, k.bySum[p.sum] = append(r.resting, p), r.bytes+p.Bytes, p
 }
 
 func takeFirst(posts *[]*Post) *Post {
@@ -228,12 +247,15 @@ func takeFirst(posts *[]*Post) *Post {
 	return p
 }
 
-// next returns a post that is to be tried now, or nil.
-func (k *keeper) next(now time.Duration) *Post {
-	for _, r := range []*retries{&k.quick, &k.slow} {
+// next returns a post that is to be tried now, or nil. busy says that other senders wait.
+func (k *keeper) next(busy bool, now time.Duration) *Post {
+	for _, r := range []*retries{&k.quick, &k.slow, &k.aside} {
+		if r == &k.aside && busy && !k.stopping && len(r.resting) > 0 && now-r.resting[0].Arrived < asideUntil {
+			break
+		}
 		if len(r.resting) > 0 && now-r.resting[0].since >= keptPause && r.trying <= 2*openingPoints {
 			r.trying += r.resting[0].work()
-			return r.take()
+			return k.take(r)
 		}
 	}
 	return nil
@@ -241,7 +263,10 @@ func (k *keeper) next(now time.Duration) *Post {
 
 func (k *keeper) forget(p *Post) {
 	if k.kindOf(p).trying -= p.work(); !k.closed {
-		k.stats.Kept, k.stats.KeptBytes = k.stats.Kept-1, k.stats.KeptBytes-p.Bytes
+		k.stats.Kept, k.stats.KeptBytes = k.stats.Kept-1-p.repeats, k.stats.KeptBytes-p.Bytes
+		if p.aside {
+			k.asideBytes -= p.Bytes
+		}
 	}
 }
 
@@ -250,11 +275,15 @@ func (k *keeper) end(p *Post, err error, now time.Duration) {
 	switch k.forget(p); {
 	case k.closed: // it has been counted
 	case err == nil:
-		k.stats.Stored++
-	case IsOvertaken(err):
-		k.lose(&k.stats.Deleted, senderOfKept(p), err, now)
+		k.stats.Stored += 1 + p.repeats
 	default:
-		k.lose(&k.stats.Dropped, senderOfKept(p), err, now)
+		count := &k.stats.Dropped
+		if IsOvertaken(err) {
+			count = &k.stats.Deleted
+		}
+		for range 1 + p.repeats {
+			k.lose(count, senderOfKept(p), err, now)
+		}
 	}
 }
 
@@ -281,7 +310,7 @@ func (k *keeper) attend(now time.Duration) bool {
 	if now-k.loggedAt >= dropsLoggedEvery {
 		k.flushLog(now)
 	}
-	return k.example != nil || len(k.quick.resting)+len(k.slow.resting) > 0
+	return k.example != nil || len(k.quick.resting)+len(k.slow.resting)+len(k.aside.resting) > 0
 }
 
 func (k *keeper) close(now time.Duration) {
@@ -289,6 +318,7 @@ func (k *keeper) close(now time.Duration) {
 		k.stats.Dropped, k.unlogged, k.example = k.stats.Dropped+left, k.unlogged+left, []any{"reason", errStopping}
 	}
 	k.closed, k.quick, k.slow, k.stats.Kept, k.stats.KeptBytes = true, retries{}, retries{}, 0, 0
-	k.familiar.posts, k.unfamiliar.posts = nil, nil
+	k.familiar.posts, k.unfamiliar.posts, k.aside, k.asideBytes = nil, nil, retries{}, 0
+	clear(k.bySum)
 	k.flushLog(now)
 }

@@ -103,6 +103,7 @@ type Line struct {
 	failed   []failure
 	sweeping bool
 	keeper   keeper
+	refusals refusals
 	pacer    pacer
 }
 
@@ -116,7 +117,7 @@ type failure struct {
 func NewLine(rt sched.Runtime, cores int, share memory.Share, log *slog.Logger) *Line {
 	share.Least = share.Most / 2 // refused posts may hold as much: see Brims
 	l := &Line{
-		rt: rt, cores: cores, memory: share, keeper: keeper{most: share.Most / 2, log: log}, pacer: newPacer(),
+		rt: rt, cores: cores, memory: share, keeper: keeper{most: share.Most / 2, log: log, bySum: map[uint64]*Post{}}, pacer: newPacer(),
 		builders: buffers.NewPool[*batch.Builder](1, int(share.Most/4), keptBuilderTime),
 	}
 	for i := range l.lanes {
@@ -255,11 +256,17 @@ func (l *Line) changeLane(p *Post) {
 // advance sends off the posts whose turns have come.
 func (l *Line) advance(now time.Duration) {
 	for i := range l.lanes {
-		for p := l.lanes[i].next(now); p != nil; p = l.lanes[i].next(now) {
+		for p := l.nextOf(&l.lanes[i], now); p != nil; p = l.nextOf(&l.lanes[i], now) {
 			l.notePressure(p, now)
 			l.board(p, now)
 		}
 	}
+}
+
+func (l *Line) nextOf(at *lane, now time.Duration) *Post {
+	for l.stepAside(at, now) {
+	}
+	return at.next(now)
 }
 
 // fail leaves a post's answer to a sweep. Its memory meanwhile counts only for Brims.
@@ -267,6 +274,11 @@ func (l *Line) fail(p *Post, err error) {
 	if !p.kept {
 		l.bytes -= p.memory()
 		l.failing.Add(p.Bytes)
+	}
+	if p.answerAt = p.Arrived + CloseGrace + sweepEvery/2; p.Withdraws { // Arrived may be a little early
+		p.answerAt = 0
+	} else if !p.kept && !p.Patient {
+		p.answerAt = max(p.answerAt, l.answerAt(p.work(), p.Arrived, l.rt.Now()))
 	}
 	l.failed = append(l.failed, failure{p, err})
 	l.keepSweeping()
@@ -350,7 +362,8 @@ func (l *Line) sweep(last time.Duration) (due []failure, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.rt.Now()
-	for p := l.keeper.next(now); p != nil; p = l.keeper.next(now) {
+	busy := l.sendersWait(now)
+	for p := l.keeper.next(busy, now); p != nil; p = l.keeper.next(busy, now) {
 		l.enter(p, now)
 	}
 	for i := range l.lanes {
@@ -364,7 +377,7 @@ func (l *Line) sweep(last time.Duration) (due []failure, more bool) {
 		more = more || len(l.lanes[i].waiting) > 0 || now-l.lanes[i].sentAt < promptTime
 	}
 	l.failed = slices.DeleteFunc(l.failed, func(f failure) bool {
-		if !f.post.Withdraws && now-f.post.Arrived < CloseGrace+sweepEvery/2 { // Arrived may be a little early
+		if now < f.post.answerAt {
 			return false
 		}
 		due = append(due, f)
@@ -397,6 +410,7 @@ func (l *Line) Close(ctx context.Context) {
 	idle := func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		l.keeper.stopping = true
 		return l.posts == 0
 	}
 	for !idle() && sched.Sleep(ctx, l.rt, 10*time.Millisecond) == nil {

@@ -110,6 +110,13 @@ type Post struct {
 	kept  bool // see keeper
 	// keptSlow is slow as it was when the post last rested.
 	keptSlow bool
+	answerAt time.Duration // once it has failed
+
+	// See stepAside and absorb.
+	aside         bool
+	steppingBytes int64
+	sum           uint64
+	repeats       int64
 }
 
 // endsBefore reports whether all its points seem earlier than a time.

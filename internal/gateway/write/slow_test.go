@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -19,24 +20,24 @@ func hung(ctx context.Context, part batch.Part, _ func() Standing) (batch.Outcom
 	return batch.Outcome{}, ctx.Err()
 }
 
-func lateParts() Parts {
+func lateParts(device int) Parts {
 	var b batch.Builder
 	for at := range int64(2000) {
-		_ = rows{{id: "a", t: at - 2000}}.Fill(&b, nil)
+		_ = rows{{id: fmt.Sprintf("a%03d", device), t: at - 2000}}.Fill(&b, nil)
 	}
 	return b.Split(1)
 }
 
 func TestKeptWritesOnAHungStoreLeaveTurnsAndMemoryToOtherKeptOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		late := lateParts()
+		late := lateParts(0)
 		outage, mend := context.WithCancel(t.Context())
 		l, end := lineTo(func(_ context.Context, part batch.Part, _ func() Standing) (batch.Outcome, error) {
 			outcome, _ := hung(outage, part, nil)
 			return outcome, nil
 		}, 2, 1, 400*late.Post(Sender{}).Bytes, slog.DiscardHandler)
 		for i := range 1000 {
-			if l.Keep(Sender{}, late); i == 500 {
+			if l.Keep(Sender{}, lateParts(i)); i == 500 {
 				time.Sleep(time.Second)
 				l.Keep(Sender{}, postOf("b"))
 			}
