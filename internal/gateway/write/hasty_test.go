@@ -191,3 +191,11 @@ func TestAWriteWhoseSenderHasLeftGivesWayToThoseThatWait(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloodWithNoOutageIsRefusedPromptlyHoweverGreat(t *testing.T) {
+	runLine(t, 2, 10*time.Millisecond, func(r *lineRun) {
+		if r.offer(10_000, r.each/10); r.late > r.shed/10 {
+			t.Errorf("%d were refused at once, and %d after a wait", r.shed, r.late)
+		}
+	})
+}

@@ -278,7 +278,7 @@ func (l *Line) fail(p *Post, err error) {
 	if p.answerAt = p.Arrived + CloseGrace + sweepEvery/2; p.Withdraws { // Arrived may be a little early
 		p.answerAt = 0
 	} else if !p.kept && !p.Patient {
-		p.answerAt = max(p.answerAt, l.answerAt(p.work(), p.Arrived, l.rt.Now()))
+		p.answerAt = max(p.answerAt, l.answerAt(p.work(), err, p.Arrived, l.rt.Now()))
 	}
 	l.failed = append(l.failed, failure{p, err})
 	l.keepSweeping()
