@@ -43,6 +43,7 @@ func TestASealHoldsUpNoOtherGroupOfItsLeader(t *testing.T) {
 				r.Must(err)
 			})
 
+			r.Sleep(time.Second) // the floor's mark for that write must not pass for the seal's entry
 			pausedAt := time.Duration(0)
 			leader.Wedge(func(g cluster.GroupID) bool {
 				if g == 0 && pausedAt == 0 && slices.ContainsFunc(leader.Disk.Files(), func(f string) bool { return strings.HasSuffix(f, ".slice") }) {
