@@ -4,15 +4,16 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sim"
 )
 
 const hastyPoints = 2000
@@ -32,121 +33,105 @@ func (r reading) Fill(b *batch.Builder, _ *batch.Report) error {
 	return nil
 }
 
-// hastyFleet sends to a cluster that stores one part after another, and that stands still for a while. A try that fails takes
-// the cluster a fifth of a write's time.
+// hastyFleet sends to a simulated Cluster that stores one part after another, and that is down for a while. A try that fails
+// takes that a fifth of a write's time.
 type hastyFleet struct {
-	line       *Line
-	patience   time.Duration
-	repeats    bool
-	down, back time.Time
+	leaders
+	*sim.Process
+	world    *sim.World
+	line     *Line
+	patience time.Duration
+	repeats  bool
 
-	mu           sync.Mutex
-	freeAt       time.Time
-	stored       map[string]int // times, by device
-	lastSlowWait time.Time
+	down, back, freeAt, lastSlowWait time.Duration
+	stored                           map[string]int // times, by device
 }
 
 const hastyWriteTime = 2 * time.Millisecond
 
+func withHastyFleet(t *testing.T, script func(*hastyFleet)) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		f := &hastyFleet{world: sim.NewWorld(seed), stored: map[string]int{}}
+		return sim.Result{Err: f.world.Run(func() {
+			f.Process = f.world.Main()
+			f.line = NewLine(f.Process, 2, memory.Share{Most: 1 << 30}, slog.New(slog.DiscardHandler))
+			f.line.Use(Way{Cluster: f, Homes: func() cluster.Homes { return cluster.ByHash(1) }})
+			script(f)
+		})}
+	})
+}
+
 func (f *hastyFleet) occupy(d time.Duration) (wait time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	wait = max(time.Until(f.freeAt), 0) + d
-	f.freeAt = time.Now().Add(wait)
-	return wait
+	f.freeAt = max(f.freeAt, f.Now()) + d
+	return f.freeAt - f.Now()
 }
 
-func (f *hastyFleet) store(ctx context.Context, part batch.Part, _ func() Standing) (batch.Outcome, error) {
-	devices := devicesOf(part)
-	if time.Now().After(f.down) && sched.Sleep(ctx, sched.Real, max(0, time.Until(f.back))) != nil ||
-		sched.Sleep(ctx, sched.Real, f.occupy(hastyWriteTime*time.Duration(len(devices)))) != nil {
-		return batch.Outcome{}, errDown
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, id := range devices {
-		f.stored[id]++
-	}
-	return batch.Outcome{}, nil
-}
+func (f *hastyFleet) UntilTick() time.Duration { return tick - f.Now()%tick }
 
-func (f *hastyFleet) send(ctx context.Context, r reading) {
-	for began := time.Now(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		var left atomic.Bool
-		answer := make(chan error, 1)
-		f.line.Add(&Post{
-			Sender: Sender{Client: "fleet", Arrived: f.line.rt.Now(), Left: left.Load},
-			Source: r, Points: hastyPoints, Bytes: 10 * hastyPoints, Answer: func(err error) { answer <- err },
-		})
-		select {
-		case <-time.After(f.patience):
-			if left.Store(true); !f.repeats {
-				return
-			}
-			f.occupy(hastyWriteTime / 5)
-		case err := <-answer:
-			if err != nil {
-				time.Sleep(f.occupy(hastyWriteTime / 5))
-				continue
-			}
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			if time.Since(began) > time.Second {
-				f.lastSlowWait = time.Now()
-			}
+func (f *hastyFleet) Send(ctx context.Context, trip *Trip) {
+	devices := devicesOf(trip.Parts[0])
+	f.Go(func() {
+		if f.Now() > f.down && sched.Sleep(ctx, f.Process, max(0, f.back-f.Now())) != nil ||
+			sched.Sleep(ctx, f.Process, f.occupy(hastyWriteTime*time.Duration(len(devices)))) != nil {
+			trip.land(0, batch.Outcome{}, errDown)
 			return
 		}
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.lastSlowWait = time.Now()
+		for _, id := range devices {
+			f.stored[id]++
+		}
+		trip.land(0, batch.Outcome{}, nil)
+	})
 }
 
-// run loads the cluster by a third, and returns how long after its outage some write still took over a second.
-func (f *hastyFleet) run(t *testing.T, outage time.Duration) (recovery time.Duration) {
-	var end func()
-	f.stored = map[string]int{}
-	f.line, end = lineTo(f.store, 2, 1, 1<<30, slog.DiscardHandler)
-	const before, after, every = 10 * time.Second, 50 * time.Second, 3 * hastyWriteTime
-	ctx, cancel := context.WithTimeout(t.Context(), before+outage+after+time.Second)
-	defer cancel()
-	f.down, f.back = time.Now().Add(before), time.Now().Add(before+outage)
-	writes := int((before + outage + after) / every)
-	var all sync.WaitGroup
-	for i := range writes {
-		all.Go(func() { f.send(ctx, reading(i)) })
-		time.Sleep(every)
+func (f *hastyFleet) send(r reading, until time.Duration) {
+	began := f.Now()
+	for ; f.Now() < until; f.Sleep(100 * time.Millisecond) {
+		var err error
+		left, answered := false, sched.NewSignal()
+		f.line.Add(&Post{
+			Sender: Sender{Client: "fleet", Arrived: f.Now(), Left: func() bool { return left }},
+			Source: r, Points: hastyPoints, Bytes: 10 * hastyPoints, Answer: func(outcome error) { err = outcome; answered.Notify() },
+		})
+		if left = f.Wait(context.Background(), answered, f.patience) != nil; left && !f.repeats || !left && err == nil {
+			break
+		}
+		f.Sleep(f.occupy(hastyWriteTime / 5))
 	}
-	all.Wait()
-	time.Sleep(2 * asideUntil)
-	end()
-	synctest.Wait()
+	if f.Now()-began > time.Second {
+		f.lastSlowWait = f.Now()
+	}
+}
+
+// run loads the cluster by a third. Writes must take under a second from 30 s after its outage on.
+func (f *hastyFleet) run() {
+	const before, outage, after, every = 10 * time.Second, 5 * time.Second, 40 * time.Second, 3 * hastyWriteTime
+	const writes = int((before + outage + after) / every)
+	f.down, f.back = before, before+outage
+	for i := range writes {
+		f.Go(func() { f.send(reading(i), f.back+2*after) })
+		f.Sleep(f.world.Between(every/2, 3*every/2))
+	}
+	f.Sleep(after + 2*asideUntil)
 	stores := 0
 	for _, times := range f.stored {
 		stores += times
 	}
-	t.Logf("%d writes were stored %d times, and waits were as usual after %v", len(f.stored), stores, f.lastSlowWait.Sub(f.back))
-	if stats := f.line.Stats(); len(f.stored) != writes || stats.Dropped+stats.Bytes != 0 || stores-writes > int(outage/every) {
-		t.Errorf("%d writes of %d were stored, %d times in all, and the line has %+v", len(f.stored), writes, stores, stats)
+	stats, recovery := f.line.Stats(), f.lastSlowWait-f.back
+	if len(f.stored) != writes || stats.Dropped+stats.Bytes != 0 || stores-writes > int(outage/every) || recovery > 30*time.Second {
+		f.world.Failf("%d writes of %d were stored, %d times in all, and were slow for %v; the line has %+v", len(f.stored), writes, stores, recovery, stats)
 	}
-	return f.lastSlowWait.Sub(f.back)
 }
 
 func TestHastySendersDoNotProlongAnOutage(t *testing.T) {
 	for _, patience := range []time.Duration{time.Second, 2 * time.Second, 10 * time.Second} {
 		t.Run(patience.String(), func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				if recovery := (&hastyFleet{patience: patience, repeats: true}).run(t, 5*time.Second); recovery > 30*time.Second {
-					t.Errorf("writes were slow for %v after the outage", recovery)
-				}
-			})
+			withHastyFleet(t, func(f *hastyFleet) { f.patience, f.repeats = patience, true; f.run() })
 		})
 	}
 }
 
 func TestWritesThatGiveWayAreStoredThoughNobodyRepeatsThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { (&hastyFleet{patience: time.Second}).run(t, 5*time.Second) })
+	withHastyFleet(t, func(f *hastyFleet) { f.patience = time.Second; f.run() })
 }
 
 func TestEqualWritesAreKeptOnceAndWithTheLatestArrival(t *testing.T) {
@@ -169,25 +154,20 @@ func TestEqualWritesAreKeptOnceAndWithTheLatestArrival(t *testing.T) {
 }
 
 func TestAWriteWhoseSenderHasLeftGivesWayToThoseThatWait(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	withHastyFleet(t, func(f *hastyFleet) {
 		const gone = 2000
-		f := &hastyFleet{stored: map[string]int{}}
-		l, end := lineTo(f.store, 2, 1, 1<<30, slog.DiscardHandler)
-		time.Sleep(time.Minute)
+		f.Sleep(time.Minute)
 		for i := range gone { // they lay unread while the node stood still
-			l.Add(&Post{
-				Sender: Sender{Arrived: l.rt.Now() - 2*time.Second, Left: func() bool { return true }},
+			f.line.Add(&Post{
+				Sender: Sender{Arrived: f.Now() - 2*time.Second, Left: func() bool { return true }},
 				Source: reading(i), Points: hastyPoints, Answer: func(error) {},
 			})
 		}
-		began := time.Now()
-		err := l.Write(&Post{Sender: Sender{Arrived: l.rt.Now()}, Source: reading(0), Points: hastyPoints})
-		if took := time.Since(began); err != nil || took > time.Second {
-			t.Errorf("a repeat took %v: %v", took, err)
-		}
-		end()
-		if synctest.Wait(); len(f.stored) != gone {
-			t.Errorf("%d of %d were stored", len(f.stored), gone)
+		began := f.Now()
+		err := f.line.Write(&Post{Sender: Sender{Arrived: began}, Source: reading(0), Points: hastyPoints})
+		took := f.Now() - began
+		if f.Sleep(time.Minute); err != nil || took > time.Second || len(f.stored) != gone {
+			f.world.Failf("a repeat took %v (%v), and %d of %d were stored", took, err, len(f.stored), gone)
 		}
 	})
 }
