@@ -12,6 +12,9 @@ import (
 // narrow leaves those series of a scope that a valid selector matches. That is how a client asks for one page of an answer.
 func narrow(scope *chart.Scope, within string) error {
 	set, err := selector.NewSet([]string{within})
+	if sel, _ := selector.Parse(within); err == nil && sel.NamesEpisodes() {
+		scope.Unspelled, err = unspelled(scope.Selectors, set)
+	}
 	if err == nil {
 		scope.Selectors, err = set.Narrow(scope.Selectors)
 	}
@@ -25,6 +28,23 @@ func narrow(scope *chart.Scope, within string) error {
 		scope.Selectors = []string{`{__name__="_",__name__!="_"}`} // the answer is empty, and no error
 	}
 	return nil
+}
+
+// unspelled returns those selectors of a page that name the measurement of episodes only because the page does.
+func unspelled(selectors []string, page *selector.Set) ([]string, error) {
+	var named, others []string
+	for _, text := range selectors {
+		if sel, _ := selector.Parse(text); sel.NamesEpisodes() {
+			named = append(named, text)
+		} else {
+			others = append(others, text)
+		}
+	}
+	named, err := page.Narrow(named)
+	if err == nil {
+		others, err = page.Narrow(others)
+	}
+	return slices.DeleteFunc(others, func(text string) bool { return slices.Contains(named, text) }), err
 }
 
 // narrowDerived holds the selector against the formulas' results, and not against their inputs.

@@ -74,6 +74,9 @@ func TestWhatIsAboutEverythingHasTheEpisodesWithAFieldsName(t *testing.T) {
 	for _, request := range []string{"GET /api/v1/series", "GET /api/v1/schema", `GET /api/v1/schema?match={site="north"}`, "GET /query?q=SHOW+MEASUREMENTS"} {
 		s.wantAnswer(0, rootToken, request, "200", "_alerts")
 	}
+	const page = `POST /api/v1/aggregate {"series": [%s], "functions": ["count"], "within": "{_measurement=\"_alerts\"}"}`
+	s.wantOnly(s.wantAnswer(0, rootToken, fmt.Sprintf(page, `"power"`), "200"), "!_alerts")
+	s.wantAnswer(0, rootToken, fmt.Sprintf(page, `"power", "power{_measurement=\"_alerts\"}"`), "200", "_alerts")
 	s.wantOnly(s.asRoot("export", "-f", "csv"), "_alerts")
 	s.wantOnly(s.asRoot("export", "-f", "csv", "power"), "!_alerts")
 

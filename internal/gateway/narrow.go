@@ -54,7 +54,7 @@ func (q *query) hideNamesakes(ctx context.Context, selectors []string) ([]string
 	)
 	for i, text := range selectors {
 		sel, _ := selector.Parse(text) // begin has checked it
-		if !sel.MayPickEpisodes() || sel.NamesEpisodes() {
+		if !sel.MayPickEpisodes() || sel.NamesEpisodes() && !slices.Contains(q.scope.Unspelled, text) {
 			continue
 		}
 		if !complete || slices.ContainsFunc(alerts, func(a selector.Alert) bool { return sel.Allows(series.NameLabel, a.Name) }) {

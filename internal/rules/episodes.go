@@ -33,7 +33,7 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 		res := &results[i]
 		sources := r.sourcesOf(res.source)
 		for k, name := range sources {
-			for _, lost := range r.group.State.LostAtMost(name) { // which may hide gaps between the final times
+			for _, lost := range r.lostAtMost(name) { // which may hide gaps between the final times
 				if n := len(res.final); n > 0 {
 					res.doubt = timesOf(append(res.doubt, rule.Including(lost.First, min(lost.Last, res.final[n-1].To-1))))
 				}
@@ -83,9 +83,14 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 
 // readsKind reports whether a condition has an input with the name of a series of numbers, or of text.
 func (p *program) readsKind(name string) bool {
-	return slices.ContainsFunc(p.derived.Inputs, func(in chart.Input) bool {
-		return series.Field(in.Field) == series.Field(name) && (in.Text.Op != "") == series.IsText(name)
-	})
+	return slices.ContainsFunc(p.derived.Inputs, func(in chart.Input) bool { return seriesNameOf(in) == name })
+}
+
+func seriesNameOf(in chart.Input) string {
+	if in.Text.Op != "" {
+		return series.Field(in.Field) + series.TextMark
+	}
+	return series.Field(in.Field)
 }
 
 // lostUpTo returns the end of a span, or of a stretch that meets it in which some jobs' sources may have lost points.
@@ -93,7 +98,7 @@ func (r *round) lostUpTo(jobs []job, within rule.Span) int64 {
 	end := within.To
 	for _, j := range jobs {
 		for _, name := range r.sourcesOf(j) {
-			if stretch, has := finalTimes(r.group.State.LostAtMost(name), 0, 0).around(within.To - 1); has {
+			if stretch, has := finalTimes(r.lostAtMost(name), 0, 0).around(within.To - 1); has {
 				end = max(end, stretch.To)
 			}
 		}
@@ -116,7 +121,7 @@ func (r *round) addClosings(res *result) {
 // unsparedGaps returns the times between and after a series' lost spans that meet a result's, and begin with no known value.
 func (r *round) unsparedGaps(name series.Series, res *result) (gaps []rule.Span) {
 	within := res.source.Span
-	lost := slices.DeleteFunc(slices.Clone(r.group.State.LostAtMost(name)), func(span retention.Span) bool { // those that had no point after all
+	lost := slices.DeleteFunc(slices.Clone(r.lostAtMost(name)), func(span retention.Span) bool { // those that had no point after all
 		meets := func(final rule.Span) bool { return !final.Meet(rule.Including(span.First, span.Last)).Empty() }
 		return within.From <= span.First && span.First < within.To && !slices.ContainsFunc(res.final, meets)
 	})
@@ -150,7 +155,7 @@ func withFalseSilences(final times, points []chart.Point) times {
 func (r *round) episodesBefore(ctx context.Context, results []result, t int64) (map[series.Series]*chart.Point, error) {
 	var probes []probe
 	for _, res := range results {
-		if len(res.closings)+len(res.afterAll)+len(r.doubtfulSilences(&res)) > 0 ||
+		if len(res.closings)+len(res.afterAll)+len(r.doubtfulSilences(&res)) > 0 || r.Alert != nil && res.isUnrecorded() ||
 			len(res.doubt) > 0 && slices.ContainsFunc(res.points, func(p chart.Point) bool { return res.doubt.has(p.T) }) {
 			probes = append(probes, probe{res.series, t})
 		}
@@ -161,6 +166,78 @@ func (r *round) episodesBefore(ctx context.Context, results []result, t int64) (
 		before[probes[i].series] = p
 	}
 	return before, err
+}
+
+func (res *result) isUnrecorded() bool {
+	return slices.ContainsFunc(res.unrecorded, func(s rule.Span) bool { return !s.Meet(res.source.Span).Empty() })
+}
+
+// findOrphans returns some results with their unrecorded times settled. There a stored episode is in doubt if the point at which it
+// began is gone, or all earlier ones of an input that it needs, since those may be lost. All others follow their points.
+func (r *round) findOrphans(ctx context.Context, results []result, stored map[series.Series][]chart.Point, before map[series.Series]*chart.Point) ([]result, error) {
+	if r.Alert == nil {
+		return results, nil
+	}
+	type suspect struct {
+		of       *result
+		episode  rule.Span
+		at, upTo int // its probes
+	}
+	var (
+		suspects       []suspect
+		probes, inputs []probe
+	)
+	needed := r.neededInputs()
+	results = slices.Clone(results) // they may be tried again
+	for i := range results {
+		res, old := &results[i], stored[results[i].series]
+		if p := before[res.series]; p != nil {
+			old = slices.Concat([]chart.Point{*p}, old)
+		}
+		for k, p := range old {
+			unrecorded, isIn := res.unrecorded.around(p.T)
+			episode := rule.Span{From: p.T, To: unrecorded.To}
+			if k+1 < len(old) {
+				episode = rule.Including(p.T, old[k+1].T)
+			}
+			if !isIn || p.V != 1 || episode.Meet(res.source.Span).Empty() || slices.Contains(pointsIn(res.points, rule.Including(p.T, p.T)), p) {
+				continue
+			}
+			suspects = append(suspects, suspect{res, episode, len(probes), len(probes) + len(res.source.names)})
+			for _, name := range seriesOf([]job{res.source}) {
+				probes = append(probes, probe{name, shownSince(&r.spec, p.T)})
+			}
+			for _, name := range needed {
+				inputs = append(inputs, probe{series.Series{Name: name, Device: res.source.device}, math.MinInt64})
+			}
+		}
+		res.unrecorded = nil
+	}
+	next, err := r.nearest(ctx, r.caller, probes, chart.First)
+	if err != nil {
+		return nil, err
+	}
+	firsts, err := r.nearest(ctx, r.caller, inputs, chart.First)
+	if err != nil {
+		return nil, err
+	}
+	for i, s := range suspects {
+		if !slices.ContainsFunc(next[s.at:s.upTo], func(p *chart.Point) bool { return p != nil && p.T == probes[s.at].t }) ||
+			slices.ContainsFunc(firsts[i*len(needed):][:len(needed)], func(p *chart.Point) bool { return p == nil || p.T > s.episode.From }) {
+			s.of.doubt = timesOf(append(slices.Clone(s.of.doubt), s.episode))
+		}
+	}
+	return results, nil
+}
+
+// neededInputs returns the names of the series without which a condition cannot hold.
+func (p *program) neededInputs() (names []string) {
+	for i := 0; p.derived != nil && i < len(p.derived.Inputs); i++ {
+		if _, isUntrue := p.derived.Expr.Needs(i); isUntrue {
+			names = append(names, seriesNameOf(p.derived.Inputs[i]))
+		}
+	}
+	return names
 }
 
 // recallStarts is for the spans that seem to begin in a lost time, as at a spared value. It moves each back to the start of the

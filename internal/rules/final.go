@@ -22,7 +22,8 @@ type finality struct {
 	// After all points of an input, only the end of an episode is in doubt that began while any such input still had some.
 	afterAll  times
 	lostUntil int64
-	// In unrecorded times, points may have been lost before there was a record. A rule erases no statistic there.
+	// In unrecorded times, points may have been lost before there was a record. A rule erases no statistic there. For episodes, findOrphans
+	// turns them into doubt.
 	unrecorded times
 	// At sent times, others have brought results that have no points. A rule erases none there.
 	sent times
@@ -149,11 +150,7 @@ func (r *round) findFinal(ctx context.Context, results []result) ([]result, erro
 	for i, res := range results {
 		if lost[i].isHome {
 			res.final = finalTimes(lost[i].spans, r.spec.Every, r.lasting())
-			if unrecorded := r.unrecordedTimes(res.source); r.Alert != nil {
-				res.doubt = unrecorded
-			} else {
-				res.unrecorded = unrecorded
-			}
+			res.unrecorded = r.unrecordedTimes(res.source)
 			kept = append(kept, res)
 		}
 	}
@@ -166,9 +163,25 @@ func (r *round) findFinal(ctx context.Context, results []result) ([]result, erro
 func (r *round) unrecordedTimes(j job) times {
 	var spans retention.Spans
 	for _, name := range r.sourcesOf(j) {
-		spans = spans.Union(r.group.State.Unrecorded(name))
+		if spans = spans.Union(r.group.State.Unrecorded(name)); r.mayNeverHaveBeen(name) {
+			spans = spans.Union(r.group.State.LostAtMost(name))
+		}
 	}
 	return finalTimes(spans, r.spec.Every, 0)
+}
+
+// mayNeverHaveBeen reports whether the group knows nothing of a series that an alert could read. What any such series may have
+// lost makes no episode final, and counts as unrecorded.
+func (r *round) mayNeverHaveBeen(name series.Series) bool {
+	return r.Alert != nil && !r.group.State.HasRecord(name)
+}
+
+// lostAtMost is that of the group's state, for a series that has been.
+func (r *round) lostAtMost(name series.Series) retention.Spans {
+	if r.mayNeverHaveBeen(name) {
+		return nil
+	}
+	return r.group.State.LostAtMost(name)
 }
 
 // lasting is for how long a condition must hold. A silence is known to have lasted by its two ends.
@@ -204,10 +217,13 @@ func (r *round) lostIn(ctx context.Context, jobs []job, within rule.Span) ([]los
 	for i := range jobs {
 		for _, name := range sources[i] {
 			spans, isHome := lost[name]
+			if len(spans) > 0 && r.mayNeverHaveBeen(name) {
+				spans = nil
+			}
 			all[i] = loss{all[i].spans.Union(spans), isHome}
 		}
 		for _, name := range former[i] {
-			if spans := r.group.State.LostAtMost(name).Within(math.MinInt64, r.Changed); len(spans) > 0 {
+			if spans := r.lostAtMost(name).Within(math.MinInt64, r.Changed); len(spans) > 0 {
 				all[i].spans = all[i].spans.Union(retention.Spans{{First: spans[0].First, Last: spans[len(spans)-1].Last}})
 			}
 		}

@@ -102,6 +102,9 @@ func (r *round) recordSome(ctx context.Context, results []result) error {
 	if err != nil {
 		return err
 	}
+	if results, err = r.findOrphans(ctx, results, stored, before); err != nil {
+		return err
+	}
 	if err := r.findSent(ctx, results, stored); err != nil {
 		return err
 	}

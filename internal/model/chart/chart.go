@@ -53,6 +53,7 @@ type Scope struct {
 	Reduce     Reduction    // of the selectors' matches, in a listing only
 	Spared     bool         // a listing counts the values that retention has spared as points
 	Namesakes  bool         // selectors also bring the episodes that have a field's name, as the request is for all, or keeps measurements apart
+	Unspelled  []string     // those selectors that hide such episodes although they name their measurement, since only a page added that
 	Client     string       // groups requests for fair queueing
 	After      *Place       // of an export: the last point of one that broke off
 	Types      bool         // an export ends each name with its series.Type.Mark

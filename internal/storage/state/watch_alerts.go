@@ -29,6 +29,14 @@ func (w *watch) giveSilences(device series.Device) {
 	}
 }
 
+// HasRecord reports whether a series is in the index, or has left a record of lost spans under its own name.
+func (s *State) HasRecord(name series.Series) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	known, isKept := s.losses.forgotten[name]
+	return s.index.find(name) != nil || isKept && known.countsAt(s.Applied)
+}
+
 // LastLost returns a time that is no earlier than the last of the points which a rule read on a device, and which are gone
 // although nobody has deleted them. It fails if there is none.
 func (s *State) LastLost(name string, key series.Device) (last int64, ok bool) {

@@ -32,7 +32,11 @@ func (s *State) Watches() (all []WatchSummary) {
 		}
 		for _, spans := range w.leftOut {
 			for _, span := range spans {
-				sum.LeftOut += int(span.Length() / uint64(max(1, w.spec.Every)))
+				if w.spec.Every == 0 { // marks merge, so an alert may lack more
+					sum.LeftOut++
+				} else {
+					sum.LeftOut += int(span.Length() / uint64(w.spec.Every))
+				}
 			}
 		}
 		for _, h := range w.holdings {
