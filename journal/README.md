@@ -249,6 +249,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 |---|---|
 | [simulation](simulation.md) | Real nodes under one seed |
 | [history-check](history-check.md) | A purpose-built checker, held to Porcupine |
+| [rules-in-the-history-check](rules-in-the-history-check.md) | The history check judges rules at the end, by one snapshot |
 | [checking-overload-and-disks](checking-overload-and-disks.md) | Real file systems that fail, and floods on a cluster of their own |
 | [separate-machines](separate-machines.md) | Skewed clocks, cold gateways and full links, which one machine had hidden |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, beside the hardware's limits, and what gives first |

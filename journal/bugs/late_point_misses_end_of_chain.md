@@ -8,6 +8,16 @@ State: open
 
 **Cause.** The day's window has lost its hourly sums, so it is final. The late hour's sum is too old to store.
 
-**What is left to try.** The next rule could read the raw points where the middle has expired. That is a second way to evaluate a rule, across groups and scopes, and has not been built. To add the late hour alone would need its old sum, which is gone.
+**Why it is open.** Two promises meet here. Statistics follow late points, and a final one changes only if it is deleted or expires. The day's sum is final, since its own source has lost points, so any way to make it follow breaks the second.
+That one is kept, because a final statistic may be the only record of what it sums.
+
+| Option | Why it lost |
+|---|---|
+| Add the late hour's change | It needs the old hourly sum, which is gone, and does nothing for a rank or a deleted maximum |
+| Work the day out from the raw points, by way of hourly sums in memory | It changes a final statistic. That is right only if the expired sums were those of today's raw points, under today's definition and scope of the first rule. Nothing records which definition wrote a sum, so it could replace a right result with one of other data |
+| Let the hourly sums wait for as long as their raw points may change | Under raw points that are kept for good they would never expire, against their retention rule |
+| Refuse the late point | It loses a raw point for the sake of a statistic |
+
+None was built. A rule that reads the raw points, in place of a chain, has no such gap.
 
 **Test.** `TestALatePointReachesTheEndOfAChainWhoseMiddleHasExpired`, which is expected to fail.

@@ -18,3 +18,5 @@ mutant lost-remnant storage/home/spared.go 'last.T < remnants[i].Last &&' 'false
 mutant lost-deleted storage/state/deleteplan.go 'rd.choosingLost = true' '' ./internal/storage/state -run OnlyLostPointsInItsRange
 mutant lost-ends-scanned query/scan/holds.go 'len(all[input].ends) > 0' 'false' ./internal/sim/promises -run TestEachStretchOfLostPoints
 mutant lost-unspared-backup storage/state/lost_unrecorded.go 'run.Unspared &&' 'false &&' ./internal/storage/state -run TheirTraceHasGone
+mutant lost-unspared-restore backup/restore.go 'c.Version < cluster.Version7 &&' 'false &&' ./internal/sim/promises -run ABackupFromBeforeSparedValues
+mutant lost-deleted-by-name storage/home/erase.go '|| e.done.Index != 0 {' '|| true {' ./internal/sim/promises -run ThatHasLeftTheIndex

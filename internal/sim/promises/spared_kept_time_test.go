@@ -1,16 +1,20 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
@@ -154,6 +158,56 @@ func TestAPointThatIsStoredAmongLostOnesEndsAtTheNext(t *testing.T) {
 	}
 	older := sameLines("the states of the slots 6 to 9", []string{stateLine(fieldOf(0, "flag"), spareSlot(6), spareSlot(9), "5")}, nil)
 	knownbug.Expect(t, "rename_to_longer_retention_keeps_ended_value", shown, regexp.QuoteMeta(older.Error()))
+}
+
+func TestADeleteReachesTheLostPointsOfASeriesThatHasLeftTheIndex(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed&^growing, inOneWindow, func(r *rig) {
+			s, flag := newSparing(r), fieldOf(0, "flag")
+			s.send([]reading{{flag, spareSlot(4), "1"}, {flag, spareSlot(12), "2"}})
+			s.sealVia(s.Any())
+			s.setRule("flag", 20)
+			r.Await(2*recoveryLimit, func() error {
+				r.Sleep(5 * time.Second)
+				return r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+					if sum, err := n.Leaders.Summary(ctx, 0); err != nil || sum.Series > 0 {
+						return cmp.Or(err, fmt.Errorf("the group still has %+v", sum))
+					}
+					return nil
+				})
+			})
+			s.setRule("flag", 0)
+			_, err := s.deleteVia(s.Any(), chart.Deletion{Selectors: []string{"flag"}, Start: spareSlot(0), End: spareSlot(20)})
+			r.Must(err)
+			s.send([]reading{{flag, spareSlot(1), "1"}})
+			r.Must(s.hasStates(0, 20, flagState(1, spareSlot(20))))
+		})
+	})
+}
+
+// The release of the backup let the flag of slot 8 go without a trace.
+func TestABackupFromBeforeSparedValuesBringsNoneThatHadExpired(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		size := shape{nodes: 3, groups: 1, windows: 1, window: spareStep, release: cluster.Version6}
+		return simulateShape(seed&^growing, func(*sim.World) shape { return size }, func(r *rig) {
+			s := newSparing(r)
+			s.flagBesidePower(1)
+			r.expect(true, backups.Request{Action: backups.Create})
+			s.flagBesidePower(8)
+			s.setRule("flag", 10)
+			r.Sleep(2 * time.Minute)
+			r.upgradeAllUnderHold()
+			r.hold(false)
+			r.requireVersion(cluster.NewestVersion)
+			r.Sleep(2 * time.Minute)
+			if said := r.expect(false, backups.Request{Action: backups.Restore, Selectors: []string{"flag"}}); !strings.Contains(said, "older than the retention") {
+				r.World.Failf("the restore says %q", said)
+			}
+			r.Must(s.hasStates(10, 20))
+		})
+	})
 }
 
 // relaxing moves the cut-off of the flags both ways, and knows what has become of each point.

@@ -75,6 +75,9 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 			return nil, err
 		}
 	}
+	if err := e.eraseForgotten(ctx); err != nil {
+		return nil, err
+	}
 	if err := e.run(ctx); err != nil {
 		return nil, err
 	}
@@ -82,6 +85,18 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 		Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.positionSince(began), Narrowed: req.Narrowing != nil,
 		Spared: e.spared,
 	}, nil
+}
+
+// eraseForgotten comes before a delete's first batch, for the series that have left the index.
+func (e *erasure) eraseForgotten(ctx context.Context) error {
+	if e.req.DryRun || e.req.Check || e.done.Index != 0 {
+		return nil
+	}
+	entry, err := e.state.PlanForgotten(e.target, ctx.Err)
+	if err != nil {
+		return err
+	}
+	return e.bestow(ctx, entry)
 }
 
 func (e *erasure) run(ctx context.Context) error {

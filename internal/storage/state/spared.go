@@ -251,6 +251,10 @@ func (s *State) bestow(e *Bestow) {
 		if !e.changes(s, given) || s.mayBeOutdated(given[0], e.By) {
 			continue
 		}
+		if s.erasesForgotten(given[0].Series, e) {
+			s.eraseForgotten(given[0].Series, *e.Within)
+			continue
+		}
 		switch r := s.define(given[0].Series); {
 		case !e.Mirror:
 			s.addValue(r, given[0].Value)
@@ -325,7 +329,7 @@ func (e *Bestow) changes(s *State, given []retention.Spared) bool {
 	r, value := s.index.find(given[0].Series), given[0].Value
 	switch {
 	case r == nil:
-		return value.Has
+		return value.Has || s.erasesForgotten(given[0].Series, e)
 	case e.Mirror:
 		return e.Clock != 0 || !valuesIn(given).Equal(s.logged(r)) || s.mayStoreExpired(r, s.purgeFrom(r))
 	}
