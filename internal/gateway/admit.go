@@ -46,6 +46,16 @@ func (gw *Gateway) wasAway() bool {
 	return gw.peers.Woken() || gw.cfg.Starting != nil && gw.cfg.Starting()
 }
 
+// lacksControl reports whether queries wait for a control group that is known to have no quorum. Their own waits show that
+// only after a short timeout has had others refused, and never while this node's cores are full.
+func (gw *Gateway) lacksControl() bool {
+	if gw.readingCut.Load() == 0 {
+		return false
+	}
+	replicas := gw.cfg.Control.Topology().Control.Replicas
+	return 2*gw.peers.DownAmong(replicas) >= len(replicas)
+}
+
 func (gw *Gateway) countNodes() int {
 	if topo := gw.cfg.Control.Topology(); topo != nil {
 		return len(topo.Nodes)
@@ -56,7 +66,8 @@ func (gw *Gateway) countNodes() int {
 // newLimiter returns one whose queries may hold so much memory.
 func (gw *Gateway) newLimiter(bytes int64) *limiter.Limiter {
 	l := limiter.New(gw.rt, time.Duration(gw.cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: bytes, Spare: gw.cfg.Spare})
-	l.Queue, l.Patience, l.Woken = gw.queue, gw.patience, gw.wasAway
+	l.Queue, l.Patience = gw.queue, gw.patience
+	l.Outage = func() bool { return gw.wasAway() || gw.lacksControl() }
 	l.Gateways = gw.countNodes
 	l.Starved = func() time.Duration { return (usualRounds + 1) * gw.peers.OwnDelay() } // one for the cut
 	return l

@@ -86,7 +86,8 @@ type Gateway struct {
 	queries             atomic.Int64                    // open at this gateway
 	rounds              [admission.Classes]atomic.Int64 // of the latest query of each class
 
-	scoutings atomic.Int64 // since it last fetched lists of its own
+	readingCut atomic.Int64 // queries
+	scoutings  atomic.Int64 // since it last fetched lists of its own
 }
 
 const (

@@ -174,6 +174,8 @@ func (s snapshot) isTaken(cut cluster.Cut, t *cluster.Topology) bool {
 
 // readCut returns the latest cut, and a topology that has its generation, metadata and version, and says how far a full restore had come by then.
 func (q *query) readCut(ctx context.Context) (cluster.Cut, *cluster.Topology, error) {
+	q.gw.readingCut.Add(1)
+	defer q.gw.readingCut.Add(-1)
 	for control := q.gw.cfg.Control; ; {
 		before := control.Topology()
 		cut, err := control.ReadCut(ctx)

@@ -5,7 +5,7 @@ mutant small-starves-large admission/gate/usage.go 'return g.usage.shares[c] + '
 mutant tick-goes-first admission/gate/usage.go 'writeHandicap = 12' 'writeHandicap = 0' ./internal/admission -run PassesATick
 mutant transit-weighs-nothing admission/class.go 'max(c.Work(), c.Transit)' 'c.Work()' ./internal/sim/overload -run LittleOfAFlood
 mutant hung-keep-places admission/limiter/outage.go 'l.Patience == nil ||' 'true ||' ./internal/gateway -run BehindAFailOver
-mutant pause-is-debt admission/limiter/outage.go 'l.Woken == nil ||' 'true ||' ./internal/sim/overload -run ChartsThatPiledUp
+mutant pause-is-debt admission/limiter/outage.go 'l.Outage == nil ||' 'true ||' ./internal/sim/overload -run ChartsThatPiledUp
 mutant light-load-held-back admission/limiter/queue.go 'p.isUsual(now)' 'false' ./internal/admission -run OthersQueues
 mutant outage-blames-load gateway/round.go ' && !q.permit.Hindered()' '' ./internal/gateway -run OutageLeftNoTime
 mutant unpinned-copies query/cache/runs.go ' || run.pins > 0' '' ./internal/gateway -run CopiesOutlast
@@ -23,3 +23,4 @@ mutant leaver-marks-overload admission/limiter/limiter.go ' || !p.expired(now)' 
 mutant long-queries-take-turns admission/gate/gate.go 'f.isLong() && !jammed' 'jammed && false' ./internal/admission -run LongQueriesEnd
 mutant never-jammed admission/gate/gate.go 'f.isLong() && !jammed' 'f.isLong() && (jammed || true)' ./internal/admission -run AHugeQuery
 mutant no-head-start gateway/admit.go 'return tuning.HeadStart' 'return 0' ./internal/gateway -run AnotherClientsLongOnes
+mutant dead-control-is-debt gateway/admit.go ' || gw.lacksControl()' '' ./internal/sim/overload -run ChartsThatWaitForADeadControl

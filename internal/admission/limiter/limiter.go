@@ -56,8 +56,8 @@ type Limiter struct {
 	Gateways func() int
 	// Patience, if set, returns how long a step of a request may now take. One that takes StuckAfter longer hangs. It must not wait.
 	Patience func(admission.Cost) time.Duration
-	// Woken, if set, reports whether this node has just been paused or started, which is an outage for its clients. It must not wait.
-	Woken func() bool
+	// Outage, if set, reports one that the requests' waits may not show, as when this node has just been paused or started. It must not wait.
+	Outage func() bool
 	// Starved, if set, returns how long all of a request's messages would wait for this node's own cores, or zero if
 	// those are not full. It must not wait.
 	Starved func() time.Duration

@@ -79,7 +79,7 @@ func (l *Limiter) stallHung(now time.Duration) {
 // outage reports whether a fault keeps the cluster from working, or has just done so. That ends all debts but an overload's.
 func (l *Limiter) outage(now time.Duration) bool {
 	l.stallHung(now)
-	if l.starved() > 0 || l.stalls <= l.running && now >= l.outageEnds && (l.Woken == nil || !l.Woken()) {
+	if l.starved() > 0 || l.stalls <= l.running && now >= l.outageEnds && (l.Outage == nil || !l.Outage()) {
 		return false
 	}
 	for i := range l.classes {
@@ -92,7 +92,7 @@ func (l *Limiter) outage(now time.Duration) bool {
 
 // starved returns what Limiter.Starved does. While it is not zero, silence is a queue and no outage.
 func (l *Limiter) starved() time.Duration {
-	if l.Starved == nil || l.Woken != nil && l.Woken() { // a node that wakes or starts has much to do at once
+	if l.Starved == nil || l.Outage != nil && l.Outage() { // a node that wakes, starts or seeks a leader has much to do at once
 		return 0
 	}
 	return l.Starved()

@@ -272,6 +272,18 @@ func (t *Table) Silence(id cluster.NodeID) time.Duration {
 	return t.rt.Now() - max(t.peer(id).heard, t.born)
 }
 
+// DownAmong returns how many of some nodes are down. Unlike MostlyDown it pings none.
+func (t *Table) DownAmong(nodes []cluster.NodeID) (n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, id := range nodes {
+		if t.peer(id).verdict == Down {
+			n++
+		}
+	}
+	return n
+}
+
 // CountDown returns how many nodes are down.
 func (t *Table) CountDown() (n int) {
 	t.mu.Lock()

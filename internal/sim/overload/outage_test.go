@@ -85,6 +85,41 @@ func TestWritesThatWaitForADeadControlGroupAreNoOverload(t *testing.T) {
 	})
 }
 
+// A chart is judged after a sixth of its timeout, which can be before those that run seem to hang.
+func TestChartsThatWaitForADeadControlGroupAreNoOverload(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			r.loadHistory()
+			hasty := func() request {
+				req := r.dashboard()
+				req.body = strings.Replace(req.body, "{", `{"timeout":"1s",`, 1)
+				return req
+			}
+			dead := r.topology.Control.Replicas[:len(r.topology.Control.Replicas)/2+1]
+			for _, id := range dead {
+				r.Machines[id-1].Kill()
+			}
+			r.gateways = slices.DeleteFunc(slices.Clone(r.gateways), func(m *sim.Machine) bool { return slices.Contains(dead, m.ID) })[:1]
+			r.Sleep(time.Second)
+			r.do(hasty()) // by which the gateway learns of it
+			for range 3 {
+				r.Sleep(5 * time.Second)
+				open := 0
+				for range 2000 {
+					open++
+					r.start(hasty(), func(o outcome) {
+						if open--; !strings.Contains(o.text, `"unreachable"`) {
+							r.World.Failf("after %v: %.400s", o.took, o.text)
+						}
+					})
+				}
+				r.Await(time.Minute, func() error { return stillOpen(open) })
+			}
+		})
+	})
+}
+
 // A wedged leader answers pings, and keeps its leads for two seconds. The writes that wait for it could fill every door.
 func TestAWedgedLeaderGetsNoWriteRefused(t *testing.T) {
 	t.Parallel()
