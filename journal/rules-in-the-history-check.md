@@ -16,4 +16,4 @@ The faults that compare two exports leave the results out, since rules go on whi
 
 **Cost.** About 3 requests a second, and 10 s at the end, for the last window. One run on two cores compared 7,420 statistics and 390 starts and ends, after 209 late writes and 72 deletes under 15 faults.
 
-**Planted faults.** The mutants `check-statistics` and `check-episodes` each have one kind of rule ignore late points. A run fails with either.
+**Planted faults.** The mutants `check-statistics` and `check-episodes` each have one kind of rule ignore late points. The second passed at first, as an alert takes the last five minutes together with its new points. A third of the late points now lie an hour back, and a run fails with either.

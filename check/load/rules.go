@@ -17,8 +17,8 @@ import (
 
 const (
 	ruledDevices = 4
-	// ruledPast is how long before a run its late points and deletes may lie.
-	ruledPast = time.Minute
+	// Late points and deletes lie up to ruledPast before a run, or within that much of ruledHistory before, which rules treat apart.
+	ruledPast, ruledHistory = time.Minute, time.Hour
 	// settling is three times what results may take to follow their points. The time is not what is judged.
 	settling = 3 * time.Minute
 )
@@ -27,7 +27,7 @@ const (
 type ruling struct {
 	client  *Client
 	rules   ruled.Rules
-	first   int64 // the earliest time of a point
+	first   int64 // the earliest time of a recent point
 	applied atomic.Bool
 }
 
@@ -73,7 +73,12 @@ func (r *ruling) write(method string, point func() (t int64, level int)) bool {
 
 func (r *ruling) change(context.Context) {
 	now := time.Now().UnixNano()
-	earlier := func() int64 { return now - rand.Int64N(now-r.first)>>rand.IntN(4) }
+	earlier := func() int64 {
+		if rand.IntN(3) == 0 {
+			return r.first - int64(ruledHistory) + rand.Int64N(int64(ruledPast))
+		}
+		return now - rand.Int64N(now-r.first)>>rand.IntN(4)
+	}
 	level := func() int { return rand.IntN(3 * ruled.Limit) }
 	switch choice := rand.IntN(10); {
 	case choice < 6:

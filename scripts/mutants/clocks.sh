@@ -23,7 +23,7 @@ mutant clock-purge storage/holder/merge.go 'm.runs[0].SharesClock() && !m.Gainle
   ./internal/storage/holder -run '^TestAPurgeCopiesNoClock$'
 mutant format-copied storage/holder/merge.go 'slice.Version4 <= version && version <= m.Format' 'slice.Version <= version' \
   ./internal/storage/holder -run '^TestAMergeWritesTheFormatThatItIsAskedFor$'
-mutant format-early storage/home/job.go 'case t.Has(cluster.Version8):' 'case true:' \
+mutant format-early storage/upkeep/format.go 'case t.Has(cluster.Version8):' 'case true:' \
   ./internal/sim/promises -run '^TestLinesShrinkOnceTheVersionRises$'
 mutant format-settled storage/upkeep/format.go 's.state.Unsettle(files)' '_ = files' \
   ./internal/sim/promises -run '^TestLinesShrinkOnceTheVersionRises$'
