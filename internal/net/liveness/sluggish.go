@@ -20,6 +20,7 @@ const (
 type lateness struct {
 	mean     time.Duration // zero until a timer has been late
 	excess   time.Duration // up to twice slowAfter
+	shared   bool          // the timers of most peers are late too, and about as much
 	sluggish bool          // from when that reaches slowAfter until it is gone
 }
 
@@ -28,6 +29,7 @@ type lateness struct {
 func (l *lateness) add(late, interval time.Duration, others []time.Duration) {
 	l.mean = max(l.mean+(min(late, mostLate)-l.mean)/lateSamples, 1)
 	slices.Sort(others)
+	l.shared = len(others) > 0 && others[len(others)/2] > lateMargin && l.mean <= lateMargin+2*others[len(others)/2]
 	switch {
 	case interval == PulseInterval && len(others) >= 2 && l.mean > lateMargin+2*others[len(others)/2]:
 		l.excess = min(l.excess+interval, 2*slowAfter)
@@ -57,4 +59,11 @@ func (ps *Pulses) Sluggish() bool {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	return ps.lateness.sluggish
+}
+
+// AllWaitForCores reports whether most peers do so, and this node no more than they.
+func (ps *Pulses) AllWaitForCores() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.lateness.shared
 }

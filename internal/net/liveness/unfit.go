@@ -54,6 +54,9 @@ func (t *Table) Sounders() (peers []cluster.NodeID, busy bool) {
 
 // HearComplaint takes a peer's word that this node was slow.
 func (t *Table) HearComplaint(from cluster.NodeID) {
+	if t.Pulses.AllWaitForCores() { // any node is then slow now and then, and another would lead no better
+		return
+	}
 	t.doubts.mu.Lock()
 	unfit := t.doubts.complaints.add(from, t.rt.Now(), sched.CPUTime(t.rt), t.cfg.Cores)
 	t.doubts.mu.Unlock()

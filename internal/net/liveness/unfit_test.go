@@ -1,10 +1,13 @@
 package liveness
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 func TestANodeIsUnfitOnlyIfTwoPeersComplainWhileItHasCoresToSpare(t *testing.T) {
@@ -25,3 +28,25 @@ func TestANodeIsUnfitOnlyIfTwoPeersComplainWhileItHasCoresToSpare(t *testing.T) 
 		}
 	}
 }
+
+func TestNoNodeIsUnfitForALackOfCoresThatAllShare(t *testing.T) {
+	const calm, starved = time.Millisecond / 10, 10 * time.Millisecond
+	for _, c := range []struct {
+		own, others time.Duration
+		heeded      bool
+	}{{calm, calm, true}, {starved, calm, true}, {starved, starved, false}} {
+		table := New(Config{Runtime: sched.Real, Net: selfOnly{}, Log: slog.New(slog.DiscardHandler), Cores: 1 << 20})
+		for range 10 * lateSamples {
+			table.Pulses.lateness.add(c.own, PulseInterval, []time.Duration{c.others, c.others})
+		}
+		if table.HearComplaint(2); (table.doubts.complaints.from == 2) != c.heeded {
+			t.Errorf("%+v is wrong", c)
+		}
+	}
+}
+
+// selfOnly is a network that makes no calls.
+type selfOnly struct{ rpc.Network }
+
+func (selfOnly) Self() cluster.NodeID       { return 1 }
+func (selfOnly) Handle(string, rpc.Handler) {}
