@@ -13,5 +13,17 @@
 
 A renewal's wait begins at the next tick, since the clock is up to a step behind when it is applied. A tick counts two steps at most, so an outage ages no lease.
 
+**The other waits.**
+
+| Wait | What a new leader did | Now |
+|---|---|---|
+| Two days before a dead object goes | Began again, so with a restart each day none ever went | [Logged](bugs/dead_objects_stay_while_leaders_change.md), and on this clock |
+| 30 s before a silent node is given up | Began again | [Logged](bugs/dead_node_stays_while_leaders_change.md) in the control group |
+| A restarted node's, for older jobs | Nothing, but the wait was long | [Removed](bugs/repair_gives_way_while_unready.md) |
+| Rests after merges, purges, moves, audits and copies of the state | Does the work sooner | Unchanged |
+| Quiet before a merge, and a head's ten minutes | Each replica remembers its own, and size or pressure ends them too | Unchanged |
+| 15 minutes for an awaited node | Each control voter counts | Unchanged. It restarts only if all five do |
+| Steady sizes before devices move for their bytes; an empty or unreachable former store before it is forgotten | Begins again | Unchanged. The work is optional, and nothing piles up meanwhile |
+
 **Cost.** While anything waits, a `Tidy` every 4 s, of about 25 bytes more. A group with steady writes logged those already. One that falls idle logs 16 where it logged one.
 The clock loses the time that each tick takes to commit, so with syncs of half a second the floor's 65 s become about 80. A restart of the leader loses up to a step.

@@ -42,6 +42,8 @@ type Roll struct {
 	since   time.Duration   // silence before this moment does not count, as this node was not listening
 	// haltedAt is when all disks last seemed to have stalled. No disk is to blame for the time before.
 	haltedAt time.Duration
+	// inherited is the silence that earlier leaders have counted, of the nodes that this one has not heard.
+	inherited map[cluster.NodeID]time.Duration
 }
 
 // heartbeat is a node's last.
@@ -65,11 +67,31 @@ func (s *Roll) DeadAfter(t *cluster.Topology) time.Duration {
 	return max(s.cfg.DeadAfter, 3*HeartbeatPeriod(t)+time.Second)
 }
 
-// Listen says that this node has not been listening until now.
-func (s *Roll) Listen() {
+// Listen says that this node has not been listening until now, and what others have counted: see Silences.
+func (s *Roll) Listen(inherited map[cluster.NodeID]time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.since = s.rt.Now()
+	s.since, s.inherited = s.rt.Now(), inherited
+}
+
+// Silences returns how much counts against each active node whose heartbeats are overdue.
+func (s *Roll) Silences(t *cluster.Topology) map[cluster.NodeID]time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, all := s.rt.Now(), map[cluster.NodeID]time.Duration{}
+	for _, n := range t.Nodes {
+		counted, inherits := s.inherited[n.ID]
+		if n.State == cluster.Active && (inherits || s.silence(n.ID, now) > 2*HeartbeatPeriod(t)) {
+			all[n.ID] = counted + s.blamed(n.ID, now)
+		}
+	}
+	return all
+}
+
+// blamed returns the part of a node's silence that this node's link does not explain. It needs s.mu.
+func (s *Roll) blamed(id cluster.NodeID, now time.Duration) time.Duration {
+	since := now - s.silence(id, now)
+	return max(0, now-max(since, s.link.pulsedAt[id]), s.link.provenFor(since, now))
 }
 
 // Hear takes a heartbeat.
@@ -82,6 +104,7 @@ func (s *Roll) Hear(id cluster.NodeID, diskStuck bool) {
 		seen.diskWorked = before.diskWorked
 	}
 	s.heard[id] = seen
+	delete(s.inherited, id)
 }
 
 // Standing is the verdict on a member.
@@ -142,7 +165,7 @@ func (s *Roll) lost(t *cluster.Topology, n cluster.Node) bool {
 	}
 	pulseless := func(since time.Duration) bool { return now-max(since, s.link.pulsedAt[n.ID]) > limit }
 	witnessed := func(since time.Duration) bool { return s.link.provenFor(since, now) > limit }
-	if since := now - s.silence(n.ID, now); pulseless(since) || witnessed(since) {
+	if s.blamed(n.ID, now) > max(limit-s.inherited[n.ID], 3*HeartbeatPeriod(t)) { // it may just have come back
 		return true
 	}
 	r := s.reachOf(n)

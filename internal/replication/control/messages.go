@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple command request heartbeat echo silences testimony groupRequest claim
+//msgp:vartuple command rollCall request heartbeat echo silences testimony groupRequest claim
 //msgp:vartuple news IndexReport IndexSize
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -18,6 +18,14 @@ type command struct {
 	// Audit has each replica compare its hash of the previous audit with the leader's, and then take a new one.
 	Audit           bool
 	AuditedAt, Hash uint64
+	// Roll has the leader's count of silence, for the next one. It needs cluster.Version8.
+	Roll *rollCall
+}
+
+// rollCall replaces the last. No snapshot has it, so a replica may lack it, and then only gives a node up later.
+type rollCall struct {
+	Nodes []cluster.NodeID
+	Nanos []int64
 }
 
 // request is a command or a read, from a node that has the given version of the topology.

@@ -239,8 +239,8 @@ func (z *claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Cover)))
 	for za0001 := range z.Cover {
 		o, err = z.Cover[za0001].MarshalMsg(o)
@@ -253,6 +253,15 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Audit)
 	o = msgp.AppendUint64(o, z.AuditedAt)
 	o = msgp.AppendUint64(o, z.Hash)
+	if z.Roll == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Roll.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Roll")
+			return
+		}
+	}
 	return
 }
 
@@ -318,6 +327,25 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Roll = nil
+		} else {
+			if z.Roll == nil {
+				z.Roll = new(rollCall)
+			}
+			bts, err = z.Roll.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roll")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -337,6 +365,11 @@ func (z *command) Msgsize() (s int) {
 		s += z.Cover[za0001].Msgsize()
 	}
 	s += msgp.BytesPrefixSize + len(z.Topology) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	if z.Roll == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Roll.Msgsize()
+	}
 	return
 }
 
@@ -779,6 +812,95 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.Command.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *rollCall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nodes)))
+	for za0001 := range z.Nodes {
+		o = msgp.AppendUint32(o, uint32(z.Nodes[za0001]))
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Nanos)))
+	for za0002 := range z.Nanos {
+		o = msgp.AppendInt64(o, z.Nanos[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *rollCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nodes")
+			return
+		}
+		if cap(z.Nodes) >= int(zb0002) {
+			z.Nodes = (z.Nodes)[:zb0002]
+		} else {
+			z.Nodes = make([]cluster.NodeID, zb0002)
+		}
+		for za0001 := range z.Nodes {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nodes", za0001)
+					return
+				}
+				z.Nodes[za0001] = cluster.NodeID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nanos")
+			return
+		}
+		if cap(z.Nanos) >= int(zb0004) {
+			z.Nanos = (z.Nanos)[:zb0004]
+		} else {
+			z.Nanos = make([]int64, zb0004)
+		}
+		for za0002 := range z.Nanos {
+			z.Nanos[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nanos", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *rollCall) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Nodes) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Nanos) * (msgp.Int64Size))
 	return
 }
 

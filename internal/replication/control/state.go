@@ -27,6 +27,7 @@ type state struct {
 	audited  audit.Record
 	moves    moveLog
 	formers  formerTopologies
+	roll     rollCall
 }
 
 var errStaleEdit = errors.New("the topology has changed meanwhile")
@@ -70,6 +71,9 @@ func (s *state) Apply(index, _ uint64, data []byte) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.raise(c.Cover)
+	if c.Roll != nil {
+		s.roll = *c.Roll
+	}
 	if c.Audit {
 		s.audited.Compare(c.AuditedAt, c.Hash)
 		s.audited.Index, s.audited.Hash = index, audit.Add(0, must(s.whole().MarshalMsg(nil)))
@@ -166,7 +170,7 @@ func (s *state) Restore(_ uint64, data []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.audited.Forget()
-	s.cut, s.labeled, s.moves = n.Cut, n.Labeled, moveLog{}
+	s.cut, s.labeled, s.moves, s.roll = n.Cut, n.Labeled, moveLog{}, rollCall{}
 	s.terms = make([]uint64, len(s.cut))
 	copy(s.terms, n.Terms)
 	if len(s.labeled) == 0 {

@@ -42,7 +42,7 @@ func (s *Service) ward(ctx context.Context) {
 		t, err := s.leading()
 		now, current := rt.Now(), s.cfg.Host.Status(cluster.ControlGroup).Term
 		if err != nil || current != term || now-last > s.roll.DeadAfter(t)/2 || t.IsLarge() && s.cfg.Host.Woken() {
-			s.roll.Listen()
+			s.roll.Listen(s.state.silences())
 			s.mu.Lock()
 			s.absent, term = nil, current
 			s.mu.Unlock()
@@ -56,6 +56,7 @@ func (s *Service) ward(ctx context.Context) {
 		s.tryOwnDisks(ctx, t)
 		s.noteAbsent(t)
 		s.roll.CallBack(ctx, t)
+		s.logSilences(ctx, t)
 		if now-audited >= auditEvery { // older releases take it for an empty command
 			audited = now
 			_ = s.commit(ctx, s.state.nextAudit()) // the next one does as well

@@ -63,7 +63,7 @@ type shape struct {
 	addresses                                    bool            // see launch
 	window                                       time.Duration   // if not zero, it overrides windows
 	placeBy                                      string
-	floorDelay                                   time.Duration // the least
+	floorDelay, deadAfter                        time.Duration // the least
 }
 
 // simulate creates a cluster of one of the sizes, with a few groups and windows.
@@ -102,7 +102,7 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		}
 		r.homeTuning.FilePoints = max(r.homeTuning.FilePoints, size.filePoints)
 		r.homeTuning.FloorDelay = max(r.homeTuning.FloorDelay, size.floorDelay)
-		r.homeTuning.HubParts = size.hubParts
+		r.homeTuning.HubParts, r.deadAfter = size.hubParts, max(r.deadAfter, size.deadAfter)
 		r.backups = w.NewDisk()
 		members := make([]cluster.Node, size.nodes)
 		r.ledger.oneClock = len(members) == 1

@@ -75,7 +75,7 @@ func (r *replica) markDue(w waiting, stats state.Counters) bool {
 }
 
 func (r *replica) tickDue(w waiting) bool {
-	return w.now-w.Now >= int64(r.floorStep()) && len(w.Marks)+len(w.Leases)+len(r.leasesToLog(w)) > 0
+	return w.now-w.Now >= int64(r.floorStep()) && (w.Any() || len(r.leasesToLog(w)) > 0)
 }
 
 func (r *replica) tidy(ctx context.Context) error {

@@ -65,6 +65,12 @@ func (g Led) Transfer(ctx context.Context, recall bool, work func(ctx context.Co
 	return r.cover(ctx, r.state.Stats().Applied)
 }
 
+// Condemn logs the entry.
+func (g Led) Condemn(ctx context.Context, entry *state.Condemn) error {
+	_, _, err := g.r.propose(ctx, entry, nil)
+	return err
+}
+
 // Transferring reports whether a job of Transfer may yet move slices.
 func (g Led) Transferring() bool {
 	return slices.ContainsFunc(g.r.state.OpenJobs(), func(job uint64) bool { return job == g.r.upload.Load() || job == g.r.recall.Load() })

@@ -27,7 +27,7 @@ const (
 	goneAfter = 24 * time.Hour
 )
 
-// sweeper deletes one store's dead objects. A new leader begins their delays again, so no clock can cut one short.
+// sweeper deletes one store's dead objects. Their delays are counted on no wall clock, so none can cut one short.
 type sweeper struct {
 	*Service
 	store      uint64
@@ -38,7 +38,7 @@ type sweeper struct {
 	readAt     time.Duration            // when its ledger last was, or the sweeper began
 	listed     int                      // objects, in that sweep
 	lost       []string                 // sorted keys
-	dead       map[string]time.Duration // since when
+	dead       map[string]time.Duration // since when; nil until it has inherited those
 	emptySince time.Duration            // or zero
 }
 
@@ -142,16 +142,18 @@ func (w *sweeper) sweep(ctx context.Context, delay time.Duration) error {
 	w.readAt = w.Runtime.Now()
 	unnamed, err := w.survey(ctx, tt.Store)
 	if !tt.owned || tt.Shared {
-		w.dead = nil
-		return errors.Join(err, w.leave(ctx, !tt.owned, delay))
+		return errors.Join(err, w.pardon(ctx), w.leave(ctx, !tt.owned, delay))
 	} else if err != nil {
 		return err
 	}
 	if len(w.lost) > 0 && len(unnamed) > 0 {
-		w.dead, w.stuck = nil, errLacksObjects
-		return nil
+		w.stuck = errLacksObjects
+		return w.pardon(ctx)
 	}
 	keys, err := w.findDead(ctx, tt.Store, unnamed)
+	if err == nil && w.dead == nil {
+		w.dead, err = w.inherit(ctx, tt.head.Number, keys)
+	}
 	if err != nil {
 		return err
 	}
@@ -159,6 +161,12 @@ func (w *sweeper) sweep(ctx context.Context, delay time.Duration) error {
 		return w.stuck
 	}
 	return w.leave(ctx, w.listed == 0, delay)
+}
+
+// pardon ends the delays of all dead objects.
+func (w *sweeper) pardon(ctx context.Context) error {
+	w.dead = map[string]time.Duration{}
+	return w.logDead(ctx, w.store, nil)
 }
 
 // bury deletes those of the dead objects that have been so for the delay. The token is renewed when the delay begins, which
@@ -183,7 +191,12 @@ func (w *sweeper) bury(ctx context.Context, in store.Store, keys []string, delay
 		dead[key] = w.Runtime.Now()
 	}
 	w.dead = dead
-	return w.delete(ctx, in, ripe, delay)
+	err := w.logDead(ctx, w.store, dead)
+	if len(ripe) == 0 {
+		return err
+	}
+	// It may renew the token.
+	return errors.Join(w.delete(ctx, in, ripe, delay), w.logDead(ctx, w.store, dead))
 }
 
 // delete renews the token whenever it is older than briefly. It goes on past objects that the store will not delete.
@@ -223,6 +236,9 @@ func (w *sweeper) leave(ctx context.Context, done bool, delay time.Duration) err
 	case w.emptySince == 0:
 		w.emptySince = now
 	case now-w.emptySince >= min(delay, queueTime):
+		if err := w.pardon(ctx); err != nil {
+			return err
+		}
 		return w.Control.Edit(ctx, func(t *cluster.Topology) error {
 			if inUse(t) {
 				return nil

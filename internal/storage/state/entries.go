@@ -432,6 +432,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Await)
 	case kindEvaluate:
 		e = new(Evaluate)
+	case kindCondemn:
+		e = new(Condemn)
 	case kindRenew:
 		e = new(Renew)
 	case kindCopy:

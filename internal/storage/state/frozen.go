@@ -185,7 +185,7 @@ func keepsSeries(entry Entry) bool {
 	switch e := entry.(type) {
 	case *Write:
 		return !e.Carries
-	case nil, *Begin, *Compact, *Tidy, *Renew, *Move, *Copy, *Shelve, *Vet, *Offload, *Audit, *Compare, *Put, *Evaluate, *Bar, *ShareBars, *AgeBars:
+	case nil, *Begin, *Compact, *Tidy, *Renew, *Condemn, *Move, *Copy, *Shelve, *Vet, *Offload, *Audit, *Compare, *Put, *Evaluate, *Bar, *ShareBars, *AgeBars:
 		return true
 	}
 	return false

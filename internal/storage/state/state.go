@@ -174,7 +174,7 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 		return &Result{}
 	}
 	switch entry.(type) {
-	case *Tidy, *Renew, *Audit, *Compare, *ShareBars, *AgeBars:
+	case *Tidy, *Renew, *Condemn, *Audit, *Compare, *ShareBars, *AgeBars:
 	default:
 		s.LastChange = index
 	}

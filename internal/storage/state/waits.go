@@ -16,6 +16,8 @@ type Waits struct {
 	Now    int64  // nanoseconds; zero before the first Tick
 	Marks  []Wait // oldest first: indexes that a cut has covered, to which the floor may then rise
 	Leases []Wait // by index: those that readers need, and when they lapse
+
+	Condemned []Condemn // the latest of each store that has dead objects
 }
 
 // Wait ends at a time of the group's clock.
@@ -41,6 +43,10 @@ func (w Waits) After(t Tick, floor uint64) Waits {
 	for i, l := range w.Leases {
 		w.Leases[i].Until = cmp.Or(l.Until, w.Now+t.DelayNanos)
 	}
+	w.Condemned = slices.Clone(w.Condemned)
+	for i, c := range w.Condemned {
+		w.Condemned[i].At = cmp.Or(c.At, w.Now)
+	}
 	w.Marks = slices.DeleteFunc(slices.Clone(w.Marks), func(m Wait) bool { return m.Index <= floor })
 	if t.Mark > max(floor, w.LastMark().Index) {
 		w.Marks = append(w.Marks, Wait{t.Mark, w.Now + t.DelayNanos})
@@ -55,6 +61,9 @@ func (w Waits) renewing(index uint64) Waits {
 	slices.SortFunc(w.Leases, func(a, b Wait) int { return cmp.Compare(a.Index, b.Index) })
 	return w
 }
+
+// Any reports whether something needs the clock to move.
+func (w Waits) Any() bool { return len(w.Marks)+len(w.Leases)+len(w.Condemned) > 0 }
 
 // LastMark returns zero if there is none.
 func (w Waits) LastMark() Wait {
@@ -85,7 +94,7 @@ func (w Waits) Leased(now int64) (indexes []uint64) {
 }
 
 func (w Waits) stored() *Waits {
-	if w.Now == 0 && len(w.Leases) == 0 {
+	if w.Now == 0 && !w.Any() {
 		return nil
 	}
 	return &w

@@ -193,8 +193,8 @@ func (z Wait) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Waits) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendInt64(o, z.Now)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Marks)))
 	for za0001 := range z.Marks {
@@ -209,6 +209,14 @@ func (z *Waits) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Leases[za0002].Index)
 		o = msgp.AppendInt64(o, z.Leases[za0002].Until)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Condemned)))
+	for za0003 := range z.Condemned {
+		o, err = z.Condemned[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Condemned", za0003)
+			return
+		}
 	}
 	return
 }
@@ -324,6 +332,27 @@ func (z *Waits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Condemned")
+			return
+		}
+		if cap(z.Condemned) >= int(zb0006) {
+			z.Condemned = (z.Condemned)[:zb0006]
+		} else {
+			z.Condemned = make([]Condemn, zb0006)
+		}
+		for za0003 := range z.Condemned {
+			bts, err = z.Condemned[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Condemned", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -338,6 +367,9 @@ func (z *Waits) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Waits) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Marks) * (13 + msgp.Uint64Size + msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Leases) * (13 + msgp.Uint64Size + msgp.Int64Size))
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Marks) * (13 + msgp.Uint64Size + msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Leases) * (13 + msgp.Uint64Size + msgp.Int64Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Condemned {
+		s += z.Condemned[za0003].Msgsize()
+	}
 	return
 }
