@@ -99,7 +99,7 @@ func (n *Node) awaits(absent absences, group cluster.GroupID, member cluster.Nod
 	if _, known := absent[member]; !known {
 		absent[member] = n.Control.Router().Peers().Pulses.HeardAt(member)
 	}
-	return absent[member] != 0 && now-absent[member] < n.Host.ReignTime(group)
+	return absent[member] != 0 && now-absent[member] < n.Host.ReignTime(group) && !n.Control.Topology().Node(member).Gone()
 }
 
 // rollCall returns the replicas of a group that answer and have space, and whether those are all that its layout names. It returns

@@ -22,7 +22,7 @@ We did not find why the nodes missed their pings. Their memory is the likely rea
 **Fix.**
 
 - Peers wait for an heir for as long as it encodes, stores or loads its state. The limit is now on standing still, and is at least twice what that node took for a reign that was overtaken.
-- No reign begins without a silent member until that has been silent for as long as the reign would take: a second for each 32 MiB of state. If it is gone for good, the outage at most doubles. Below 8 MiB nothing changes.
+- No reign begins without a silent member until that has been silent for as long as the reign would take: a second for each 32 MiB of state, or until it is given up as dead. If it is gone for good, the outage at most doubles. Below 8 MiB nothing changes.
 - An heir waits for those of its node's other groups. It used to give up after 10 s, and claim again.
 
 **Tests.** `TestAnHeirWithALargeStateIsNotDeposed` and `TestAGroupWithALargeStateWaitsForAMemberRatherThanBeginAReign`.

@@ -9,7 +9,7 @@ mutant left-slow-upload gateway/write/post.go ' && p.Held() > due' '' ./internal
 mutant bulk-awaits-seal api/bulk.go '!write.AwaitsSeal(err) ||' 'true ||' ./internal/api -run WaitsForASeal
 mutant line-keeps gateway/write/kept.go 'if !p.Patient && p.Departed() {' 'if false {' ./internal/api -run WhateverRefusedIt
 mutant line-keeps-withdrawn gateway/write/post.go '!s.Withdraws && s.hasLeft()' 's.hasLeft()' ./internal/api -run NobodyWillRepeat
-mutant line-keeps-all gateway/write/kept.go 'for k.stats.KeptBytes > k.most {' 'for false {' ./internal/gateway/write -run KeepsTooMany
+mutant line-keeps-all gateway/write/kept.go 'for k.stats.KeptBytes-k.asideBytes > k.most {' 'for false {' ./internal/gateway/write -run KeepsTooMany
 mutant line-keeps-devices gateway/write/kept.go 'devices = p.Source.(Parts).byDevice()' 'devices = make([]Parts, 1)' ./internal/gateway/write -run OnlyTheDevices
 mutant line-unbounded gateway/write/lane.go 'before > bound &&' 'before > bound && false &&' ./internal/gateway/write -run ShedEarly
 mutant line-memory gateway/write/line.go 'case !l.makeRoom(p):' 'case false:' ./internal/gateway/write -run WithinItsMemory

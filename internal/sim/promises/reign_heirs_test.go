@@ -48,12 +48,12 @@ func (r *rig) reignsAfterASlowHeir(home []*sim.Machine, least, most time.Duratio
 	for _, m := range home {
 		onCheckpoint(m, func() error { m.Process.Sleep(r.World.Between(least, most)); return nil })
 	}
-	return r.reignsAfterTheFirst(home, returnLimit)
-}
-
-func (r *rig) reignsAfterTheFirst(home []*sim.Machine, claimLimit time.Duration) uint64 {
 	home[0].Kill()
 	putBack(home[1], home[1].Disk)
+	return r.reignsAfterTheFirst(home[0], returnLimit)
+}
+
+func (r *rig) reignsAfterTheFirst(away *sim.Machine, claimLimit time.Duration) uint64 {
 	r.Await(claimLimit, func() error {
 		if len(r.topology().Reigns) == 0 {
 			return errors.New("nobody has claimed the group")
@@ -61,7 +61,7 @@ func (r *rig) reignsAfterTheFirst(home []*sim.Machine, claimLimit time.Duration)
 		return nil
 	})
 	first := r.topology().Reign(0)
-	home[0].Start()
+	away.Start()
 	r.Await(recoveryLimit, r.leaderless)
 	return (r.topology().Reign(0).Term - first.Term) / cluster.OverrideLeap
 }
@@ -107,6 +107,8 @@ func TestAnHeirWithALargeStateIsNotDeposed(t *testing.T) {
 		return apart(seed, func(r *rig, _, home []*sim.Machine) {
 			const steps = 100
 			r.enlargeState(home, steps)
+			home[0].Kill()
+			putBack(home[1], home[1].Disk)
 			for _, m := range home {
 				m.Disk.OnSync = func(path string) {
 					if strings.Contains(path, ".checkpoint") {
@@ -114,7 +116,7 @@ func TestAnHeirWithALargeStateIsNotDeposed(t *testing.T) {
 					}
 				}
 			}
-			if n := r.reignsAfterTheFirst(home, time.Minute); n > 0 {
+			if n := r.reignsAfterTheFirst(home[0], time.Minute); n > 0 {
 				r.World.Failf("%d reigns have followed the first", n)
 			}
 		})
@@ -126,6 +128,8 @@ func TestAGroupWithALargeStateWaitsForAMemberRatherThanBeginAReign(t *testing.T)
 	t.Parallel()
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return apart(seed, func(r *rig, _, home []*sim.Machine) {
+			r.deadAfter, r.logTuning.CheckpointEntries = time.Minute, 8 // a replica knows its size by its checkpoint
+			r.restartCold(r.Machines...)
 			r.enlargeState(home, 1000)
 			home[0].Process.Pause()
 			putBack(home[1], home[1].Disk)
