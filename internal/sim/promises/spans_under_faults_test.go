@@ -64,7 +64,7 @@ func (r *rig) watchSpans(release cluster.Version) {
 	}
 }
 
-// The other tests' clients, faults and checks, while slices merge into spans. The dearest run only under SHARDLINE_SEEDS.
+// The other tests' clients, faults and checks, while slices merge into spans.
 func TestSpansUnderFaults(t *testing.T) {
 	t.Parallel()
 	reached := map[string]int{}
@@ -74,22 +74,25 @@ func TestSpansUnderFaults(t *testing.T) {
 		flags uint64
 		run   func(uint64) sim.Result
 	}{
-		{"ledger", 3, 0, torment},
-		{"rise", 2, rising, torment},
-		{"deletes", 2, 0, tormentDeletes},
-		{"splits", 1, growing, torment},
-		{"transfers", 1, shuffling, torment},
-		{"backups", 1, 0, backUpAndRestore},
-		{"standby", 1, 0, followUnderFaults},
-		{"offloading", 1, 0, offloadWithLedger},
-		{"offloaded deletes", 1, 0, offloadWithDeletes},
-		{"offloaded grid", 0, 0, offloadWithGrid},
-		{"grid", 0, 0, gridUnderFaults},
-		{"aggregates", 1, 0, foldUnderFaults},
-		{"spared values", 1, 0, spareUnderFaults},
+		{"ledger", 8, 0, torment},
+		{"rise", 6, rising, torment},
+		{"deletes", 6, 0, tormentDeletes},
+		{"splits", 4, growing, torment},
+		{"transfers", 3, shuffling, torment},
+		{"backups", 4, 0, backUpAndRestore},
+		{"standby", 3, 0, followUnderFaults},
+		{"offloading", 3, 0, offloadWithLedger},
+		{"offloaded deletes", 2, 0, offloadWithDeletes},
+		{"offloaded grid", 1, 0, offloadWithGrid},
+		{"grid", 3, 0, gridUnderFaults},
+		{"aggregates", 2, 0, foldUnderFaults},
+		{"spared values", 2, 0, spareUnderFaults},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			totals := sim.Seeds(t, c.quick, func(seed uint64) sim.Result { return c.run(seed | spanning | c.flags) })
+			if totals["seeds"] >= c.quick && totals["slices of 4 windows"]+totals["slices of 16 windows"]+totals["slices of 64 windows"] == 0 {
+				t.Error("the simulation no longer reaches any wide slice")
+			}
 			for name, count := range totals {
 				reached[name] += count
 			}
