@@ -17,8 +17,9 @@ type restoreCommand struct {
 	Backup string   `env:"-" placeholder:"ID" help:"Which backup (default: the newest, unless it is in doubt which cluster's is meant)."`
 	Match  []string `env:"-" sep:"none" placeholder:"SELECTOR" help:"Bring back only these series, into a live cluster, overwriting nothing."`
 	rangeFlags
-	Tokens  bool `env:"-" help:"Also bring back the named tokens and groups, though some may have been revoked since the backup."`
-	Abandon bool `env:"-" help:"Give up a restore that is unfinished. The cluster keeps the points that it has."`
+	Tokens  bool  `env:"-" help:"Also bring back the named tokens and groups, though some may have been revoked since the backup."`
+	Notify  *bool `env:"-" negatable:"" help:"Whether the backup's alerts page through their Alertmanagers: yes if this cluster replaces that of the backup, and no for a drill or a copy."`
+	Abandon bool  `env:"-" help:"Give up a restore that is unfinished. The cluster keeps the points that it has."`
 	storeFlags
 }
 
@@ -41,7 +42,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	began := time.Now()
 	result, err := c.act(ctx, c.From, backups.Request{
 		Action: backups.Restore, Backup: c.Backup, Selectors: c.Match, Start: c.Start.bound(), End: c.End.bound(), Abandon: c.Abandon,
-		Tokens: c.Tokens, Attempt: rand.Text(), // so that the counts go on, however soon the first node fails
+		Tokens: c.Tokens, Notify: c.Notify, Attempt: rand.Text(), // so that the counts go on, however soon the first node fails
 	})
 	if err != nil || c.Abandon {
 		return err

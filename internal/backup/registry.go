@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
+	"github.com/shardline/shardline/internal/model/rule"
 )
 
 const itemsPerPut = 256
@@ -16,6 +17,9 @@ const itemsPerPut = 256
 func (d *describer) listRegistry() (err error) {
 	if d.req.Group == registry.Group {
 		d.image.Registry, err = d.Home.Registry(d.req.Group)
+	}
+	if d.image.HasRules() && d.Control.Topology().Has(cluster.Version8) {
+		d.image.Registry[registry.Rules] = rule.WithoutPasswords(d.image.Registry[registry.Rules])
 	}
 	return err
 }
@@ -41,6 +45,10 @@ func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*r
 			if items, err = a.withoutRevoked(ctx, items); err != nil {
 				return nil, err
 			}
+		} else if registry.Space(space) == registry.Rules {
+			if items, err = a.withChosenNotify(items); err != nil {
+				return nil, err
+			}
 		}
 		for some := range slices.Chunk(items, itemsPerPut) {
 			put := registry.NewPut(registry.Space(space))
@@ -51,6 +59,21 @@ func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*r
 		}
 	}
 	return puts, nil
+}
+
+// withChosenNotify returns a backup's rules. Only the operator knows whether the cluster of the backup is still paging.
+func (a *action) withChosenNotify(items []registry.Item) ([]registry.Item, error) {
+	muted, paging := rule.WithoutNotify(items)
+	switch {
+	case a.req.Notify == nil && len(paging) > 0:
+		return nil, cluster.Errorf(cluster.BadRequest, "the backup has alerts that page through Alertmanager, such as %s: "+
+			"add --notify if this cluster replaces that of the backup, or --no-notify for a drill or a copy", paging[0])
+	case a.req.Notify == nil || *a.req.Notify:
+		return items, nil
+	case len(paging) > 0:
+		a.note("The alerts page nobody until they are applied again with notify.")
+	}
+	return muted, nil
 }
 
 // onlyRevocations leaves out a backup's grants, and says so.

@@ -84,6 +84,9 @@ func (a *action) selection() (steps stepRequest, _ error) {
 	if len(req.Selectors) > 0 && req.Tokens {
 		return steps, cluster.Errorf(cluster.BadRequest, "only a whole restore brings back tokens")
 	}
+	if len(req.Selectors) > 0 && req.Notify != nil {
+		return steps, cluster.Errorf(cluster.BadRequest, "only a whole restore brings back alerts that notify")
+	}
 	if _, err := parseSelectors(req.Selectors); err != nil {
 		return steps, err
 	}

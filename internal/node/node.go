@@ -76,7 +76,7 @@ type Config struct {
 	Dir     string
 	// BackupFS, if set, has the directories that backups and offloaded slices go to, in place of FS.
 	BackupFS vfs.FS
-	// Getenv, if set, has the endpoint and credentials for offloading. WrapOffloadStore lets a simulation add faults.
+	// Getenv, if set, has the endpoint and credentials for offloading, and those of Alertmanagers. WrapOffloadStore lets a simulation add faults.
 	Getenv           func(string) string
 	WrapOffloadStore func(store.Store) store.Store
 
@@ -292,7 +292,7 @@ func Open(cfg Config) (*Node, error) {
 	})
 	n.Backups, n.offload = n.newBackups(peers, disk), n.newOffload(peers)
 	n.Rules = rules.New(rules.Config{
-		Runtime: cfg.Runtime, Log: cfg.Log, Metrics: cfg.Metrics, Cores: cfg.Cores, Post: cfg.PostAlerts, Bug: cfg.Bug,
+		Runtime: cfg.Runtime, Log: cfg.Log, Metrics: cfg.Metrics, Cores: cfg.Cores, Post: cfg.PostAlerts, Logins: cfg.getenv(rules.LoginsVariable), Bug: cfg.Bug,
 		Control: n.Control, Leaders: n.Leaders, Home: n.Home, Query: n.Query, Writer: n.Writer, Replace: n.Replace,
 	})
 	methodActivity.Handle(cfg.Net, n.serveActivity)

@@ -112,14 +112,17 @@ func (a *alerting) evaluate(ctx context.Context, batch []job) error {
 	if err := a.recallOpenings(ctx, findings); err != nil {
 		return err
 	}
-	var results []result
 	for i := range findings {
-		if res, mayDiffer := a.conclude(&findings[i]); mayDiffer {
-			results = append(results, res)
-		}
+		findings[i].holding = a.holdingOf(&findings[i])
 	}
 	if err := a.awaitLatePoints(ctx, findings); err != nil {
 		return err
+	}
+	var results []result
+	for i := range findings {
+		if res, mayDiffer := a.episodesOf(&findings[i]); mayDiffer {
+			results = append(results, res)
+		}
 	}
 	err = a.record(ctx, results)
 	for _, f := range findings { // an alert opens in any case, but closes only once its episode has ended
@@ -204,15 +207,19 @@ func (a *alerting) stepBack(ctx context.Context, batch []*finding, step int64) e
 	return nil
 }
 
-// conclude notes whether the condition holds at the horizon, and returns the episodes unless the stored ones are surely right.
-func (a *alerting) conclude(f *finding) (res result, mayDiffer bool) {
-	was := a.was[f.device]
+// holdingOf returns since when the condition holds at the horizon. The points of a silence tell that, so it has one only while it is open.
+func (a *alerting) holdingOf(f *finding) rule.Holding {
 	if n := len(f.spans) - 1; n >= 0 && f.spans[n].To == a.horizon {
-		if isOpen := a.isEpisodeOn(f.device, f.spans[n]); isOpen || !a.Alert.IsSilence() { // whose points tell when it began
-			f.holding = rule.Holding{Device: f.device, Since: f.spans[n].From, Open: isOpen, Partial: n == 0 && f.partial}
+		if isOpen := a.isEpisodeOn(f.device, f.spans[n]); isOpen || !a.Alert.IsSilence() {
+			return rule.Holding{Device: f.device, Since: f.spans[n].From, Open: isOpen, Partial: n == 0 && f.partial}
 		}
 	}
+	return rule.Holding{}
+}
 
+// episodesOf returns those of a finding, unless the stored ones are surely right.
+func (a *alerting) episodesOf(f *finding) (res result, mayDiffer bool) {
+	was := a.was[f.device]
 	// A span that began earlier may only now have become an episode, or have ceased to be one.
 	res.source = f.job
 	_, isRecent := a.recent[f.device]
@@ -222,7 +229,8 @@ func (a *alerting) conclude(f *finding) (res result, mayDiffer bool) {
 	}
 	res.points, res.episodes = a.transitions(f.spans, res.source), f.spans
 	isExplained := goesOn && a.isEpisodeOn(f.device, f.spans[0]) || a.older[f.device] || len(res.points) > 0 && res.points[0].T == f.From
-	if was.Open && was.Until == 0 && was.Since < res.source.From && !isExplained { // it has ended by no change of points, as when they expire
+	isExplained = isExplained || f.holding.Open && f.holding.Until == 0 && len(f.spans) == 0 // its points have expired
+	if was.Open && was.Until == 0 && was.Since < res.source.From && !isExplained { // it has ended by no change of points, but of the rule
 		res.points = slices.Insert(res.points, 0, chart.Point{T: f.From})
 	}
 	if len(res.points) == 0 && !isRecent && !a.mayBeStored() && res.source.From == f.From {

@@ -169,12 +169,12 @@ func (s *Service) admit(ctx context.Context, c *catalog, caller *access.Caller, 
 
 // succeed completes a rule that takes the place of any old one. If it means the same, it goes on where that was.
 func (s *Service) succeed(old *program, r rule.Rule, caller *access.Caller) (_ rule.Rule, change string) {
-	r.Owner, r.Revocation, r.Changed = grantOf(caller), caller.Revocation, s.Runtime.Wall().UnixNano()
+	r.Owner, r.Groups, r.Revocation, r.Changed = grantOf(caller), caller.Groups, caller.Revocation, s.Runtime.Wall().UnixNano()
 	r.Wrote, r.Episodes = claims(old), episodeClaim(old)
 	r.Adopted = old == nil && s.Control.Topology().Has(cluster.Version8) || old != nil && old.Adopted
 	r.Defined = definedSince(old, &r, s.Control.Topology())
 	if old != nil && r.Store != nil {
-		r.Notify = old.Notify
+		r.Notify, r.LacksPassword = old.Notify, old.LacksPassword
 	}
 	if old == nil || old.Deleted {
 		return r, "created"

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/accounts"
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/rule"
@@ -25,6 +27,7 @@ type catalog struct {
 	metadata, revocations uint64
 	inUse                 cluster.Version
 	revoked               map[string]bool
+	outOfScope            map[string]bool // the names of the rules that need more than their owners' user groups now have
 
 	programs []*program  // by name
 	outputs  []rule.Spec // of all those, from cluster.Version8
@@ -72,6 +75,8 @@ func (c *catalog) obstacle(p *program, now time.Time) error {
 		return fmt.Errorf("the token %s has not worked for a week, and points no longer wait for its rule: apply that again", p.Owner.Name)
 	case c.revoked[p.Revocation]:
 		return fmt.Errorf("the token %s was revoked: apply the rule again", p.Owner.Name)
+	case c.outOfScope[p.Name]:
+		return fmt.Errorf("%s has lost some of the scope that the rule needs: apply it again", p.Owner.Name)
 	case !p.Owner.Expires.IsZero() && !now.Before(p.Owner.Expires):
 		return fmt.Errorf("the token %s has expired: apply the rule again", p.Owner.Name)
 	}
@@ -123,7 +128,7 @@ func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 		c.outputs = outputsOf(c.programs...)
 	}
 	slices.SortFunc(c.programs, func(a, b *program) int { return cmp.Compare(a.Name, b.Name) })
-	if c.revoked, err = s.findRevoked(ctx, c.programs); err != nil {
+	if err := s.findRevoked(ctx, c); err != nil {
 		return nil, err
 	}
 	c.noteAlerts(known, s.Runtime.Now())
@@ -131,21 +136,41 @@ func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 	return c, nil
 }
 
-func (s *Service) findRevoked(ctx context.Context, programs []*program) (map[string]bool, error) {
-	if !slices.ContainsFunc(programs, func(p *program) bool { return p.Revocation != "" }) {
-		return nil, nil
+// findRevoked completes a catalog with what its rules' owners have lost.
+func (s *Service) findRevoked(ctx context.Context, c *catalog) error {
+	if !slices.ContainsFunc(c.programs, func(p *program) bool { return p.Revocation != "" || accounts.IsMember(p.Owner.Name) }) {
+		return nil
 	}
 	grants, err := s.Leaders.ReadTable(ctx, registry.Grants)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	revoked := map[string]bool{}
-	for _, p := range programs {
+	c.revoked, c.outOfScope = map[string]bool{}, map[string]bool{}
+	for _, p := range c.programs {
 		if len(grants.Get(p.Revocation).Value) > 0 {
-			revoked[p.Revocation] = true
+			c.revoked[p.Revocation] = true
+		}
+		if accounts.IsMember(p.Owner.Name) && !p.Deleted {
+			left, isKnown := accounts.ScopeLeft(grants, p.Groups)
+			c.outOfScope[p.Name] = isKnown && !p.isWithin(&left)
 		}
 	}
-	return revoked, nil
+	return nil
+}
+
+// isWithin reports whether one who has a grant could do all that the rule does.
+func (p *program) isWithin(g *access.Grant) bool {
+	covers := func(scope, former, needed []string) bool {
+		set, err := selector.NewSet(scope)
+		return err == nil && len(scope) > 0 && (set.HasAll() || set.Covers(needed) || !p.Owner.Admin && set.Covers(former))
+	}
+	if g.Admin || !covers(g.Read, p.Owner.Read, p.reads) {
+		return g.Admin
+	} else if p.Store == nil {
+		return p.Notify == ""
+	}
+	written, err := outputs(p.Store, p.reads)
+	return err == nil && covers(g.Write, p.Owner.Write, written)
 }
 
 // forgetAfter is how long a deleted rule is kept to close its alerts. It stays longer if it has results.

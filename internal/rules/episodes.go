@@ -108,6 +108,10 @@ func (r *round) lostUpTo(jobs []job, within rule.Span) int64 {
 
 // addClosings is for a condition that has changed. An episode of the former one may have a final start, and must not stay open.
 func (r *round) addClosings(res *result) {
+	isOpen := func(h rule.Holding) bool { return h.Device == res.source.device && h.Open && h.Until == 0 }
+	if len(res.final) > 0 && r.group.State.WatchedExtent(r.Name, res.source.device).Empty() && slices.ContainsFunc(r.watch.Holdings, isOpen) {
+		return // it has outlasted its points, and ends with its alert
+	}
 	for _, kept := range timesOf(slices.Concat(res.final, res.doubt, res.afterAll)) {
 		t := kept.To
 		goesOn := func(s rule.Span) bool { return s.From <= t && t <= s.To && r.isEpisode(s) }

@@ -106,7 +106,10 @@ func (a *alerting) awaitLatePoints(ctx context.Context, findings []finding) erro
 		} else if a.mayStayOpen(f) && unended <= max(f.From-1, was.Since) {
 			f.holding = was
 			if was.Until == 0 || len(f.spans) > 0 { // its start no longer tells that of any span
-				f.holding.Until, f.holding.Stale = cmp.Or(was.Until, f.From), true
+				f.holding.Stale = true
+			}
+			if was.Until == 0 && (a.longestHold() > 0 || len(f.spans) > 0) { // a value with no limit would still hold, had it not expired
+				f.holding.Until = f.From
 			}
 		}
 	}

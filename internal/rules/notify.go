@@ -134,7 +134,11 @@ func (g *group) handOverEnded(ctx context.Context, p *program, homes cluster.Hom
 }
 
 func (g *group) post(ctx context.Context, p *program, alerts []postedAlert) error {
-	address := strings.TrimSuffix(strings.TrimSuffix(p.Notify, "/"), alertsPath) + alertsPath
+	address, err := g.addressOf(p)
+	if err != nil {
+		return err
+	}
+	address = strings.TrimSuffix(strings.TrimSuffix(address, "/"), alertsPath) + alertsPath
 	for some := range slices.Chunk(alerts, alertsPerPost) {
 		body, _ := json.Marshal(some)
 		brief, cancel := g.Runtime.WithTimeout(ctx, max(0, min(callLimit, g.lease())))

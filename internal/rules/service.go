@@ -41,7 +41,8 @@ type Config struct {
 	Writer  *write.Client
 	Replace func(ctx context.Context, r *chart.Replacement, stepBytes int64) (chart.Replaced, error)
 	// Post sends JSON to an Alertmanager. The default does so by HTTP.
-	Post func(ctx context.Context, url string, body []byte) error
+	Post   func(ctx context.Context, url string, body []byte) error
+	Logins string // see LoginsVariable
 }
 
 // Service is a node's part in rules.

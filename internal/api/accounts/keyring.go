@@ -241,11 +241,8 @@ func (k *Keyring) member(who *identity) (*access.Caller, error) {
 	if known := who.scoped.Load(); known != nil && known.digest == k.table.Digest() {
 		return known.caller, k.checkExpiry(who.expires)
 	}
-	all := access.Grant{Name: who.name}
-	for _, name := range who.groups {
-		g := grantOf(k.table.Get(groupKey + name).Value)
-		all.Read, all.Write, all.Admin = append(all.Read, g.Read...), append(all.Write, g.Write...), all.Admin || g.Admin
-	}
+	all, groups := scopeOfGroups(&k.table, who.groups)
+	all.Name = who.name
 	if len(all.Read)+len(all.Write) == 0 && !all.Admin {
 		return nil, ErrUnsure
 	}
@@ -253,6 +250,7 @@ func (k *Keyring) member(who *identity) (*access.Caller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: the scopes of your groups are too large together: %w", ErrForbidden, err)
 	}
+	caller.Groups = groups
 	who.scoped.Store(&scoped{caller, k.table.Digest()})
 	return caller, k.checkExpiry(who.expires)
 }

@@ -144,7 +144,7 @@ func (p *Provider) verify(ctx context.Context, token string) (*identity, error) 
 		groups = info[p.cfg.GroupsClaim]
 	}
 	who := &identity{
-		name: "sso:" + url.PathEscape(cmp.Or(name, id.Subject)), signer: signer, nonce: id.Nonce,
+		name: memberPrefix + url.PathEscape(cmp.Or(name, id.Subject)), signer: signer, nonce: id.Nonce,
 		groups: textsOf(groups), noClaim: groups == nil, expires: id.Expiry,
 	}
 	p.identities.Put(sha256.Sum256([]byte(token)), who, int64(4*len(token)))

@@ -91,6 +91,8 @@ type Caller struct {
 	// Grant is nil unless it is Named. Revocation is the key of the record that revoking a named token leaves.
 	Grant      *Grant
 	Revocation string
+	// Groups has that key for the grant of each user group that gives someone from single sign-on a scope, by the group's name.
+	Groups map[string]string
 }
 
 // Caller compiles the grant.

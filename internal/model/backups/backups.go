@@ -42,8 +42,10 @@ type Request struct {
 	Selectors []string    `json:"series,omitempty"` // Restore: only these, into a live cluster
 	Start     chart.Bound `json:"start,omitzero"`
 	End       chart.Bound `json:"end,omitzero"`
-	Tokens    bool        `json:"tokens,omitempty"`  // Restore: named tokens and groups too
-	Abandon   bool        `json:"abandon,omitempty"` // Restore: only give up the one that is unfinished
+	Tokens    bool        `json:"tokens,omitempty"` // Restore: named tokens and groups too
+	// Notify says whether restored alerts go to their Alertmanagers. A whole restore needs it if any of them has one.
+	Notify  *bool `json:"notify,omitempty"`
+	Abandon bool  `json:"abandon,omitempty"` // Restore: only give up the one that is unfinished
 }
 
 // DefaultBusyRate is a quarter of a gigabit link.

@@ -29,6 +29,7 @@ func (r *Request) CheckFields() error {
 		{"start", r.Start != chart.Bound{}, []Action{Restore}},
 		{"end", r.End != chart.Bound{}, []Action{Restore}},
 		{"tokens", r.Tokens, []Action{Restore}},
+		{"notify", r.Notify != nil, []Action{Restore}},
 		{"abandon", r.Abandon, []Action{abandon}},
 	} {
 		if field.given && !slices.Contains(field.actions, action) {

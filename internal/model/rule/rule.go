@@ -22,8 +22,12 @@ type Rule struct {
 	Alert  *Alert `json:"alert,omitempty"`
 	Store  *Store `json:"store,omitempty"`
 	Notify string `json:"notify,omitempty"` // the URL of an Alertmanager; statistics keep that of an alert which they replace
+	// LacksPassword says that a backup has left it out of Notify.
+	LacksPassword bool `json:"lacks_password,omitempty"`
 
 	Owner access.Grant `json:"owner"`
+	// Groups is as in access.Caller. Release 0.7.0 did not store it.
+	Groups map[string]string `json:"groups,omitempty"`
 	// Revocation is the key that the registry's Grants gain once the owner's token is revoked, if that is a named one.
 	Revocation string `json:"revocation,omitempty"`
 	// Changed is when it came to mean what it does, or was deleted.

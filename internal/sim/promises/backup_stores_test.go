@@ -89,6 +89,7 @@ func (r *rig) try(m *sim.Machine, req backups.Request) (*backups.Result, error) 
 }
 
 func (r *rig) tryFor(m *sim.Machine, limit time.Duration, req backups.Request) (result *backups.Result, _ error) {
+	req = withNotify(req)
 	req.Store = backupPlace
 	err := r.on(m, limit, func(ctx context.Context, n *node.Node) (err error) {
 		result, err = n.Backups.Do(ctx, &req, ignoreProgress)

@@ -73,6 +73,7 @@ type backedUp struct {
 }
 
 func (r *rig) act(req backups.Request, limit time.Duration, report func(backups.Progress)) (result *backups.Result, _ error) {
+	req = withNotify(req)
 	req.Store = backupPlace
 	err := r.on(r.Any(), limit, func(ctx context.Context, n *node.Node) (err error) {
 		result, err = n.Backups.Do(ctx, &req, report)

@@ -173,6 +173,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
 		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1, DensePoints: 400}, SurplusDelay: requestLimit,
 		PostAlerts:       r.pager.post,
+		Getenv:           func(name string) string { return r.pager.environment[name] },
 		Uptime:           func() (string, time.Duration) { return r.boot, r.World.Now() },
 		WrapOffloadStore: func(s store.Store) store.Store { return r.stores.Wrap(m, s) },
 	}

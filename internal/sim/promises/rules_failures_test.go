@@ -2,15 +2,12 @@ package promises
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -226,27 +223,4 @@ func TestNewWindowsAreRefusedBesideFinalOnes(t *testing.T) {
 			})
 		})
 	})
-}
-
-// The first cluster may still be running, and its turbine still hot. The copy gets a point of its own.
-func TestARestoredCopyTellsTheOriginalsAlertmanagerNothing(t *testing.T) {
-	t.Parallel()
-	var posted atomic.Int64
-	afterBackups(t, func(h *storeHistory, r *rig) {
-		r.put("a", 0, r.wall()-int64(time.Minute), 0, 9)
-		r.applyRules(strings.Replace(hotRule, "for: 20s", "hold: 3m", 1))
-		r.Await(time.Minute, r.isFiring("hot P0"))
-		h.backUp(r, false)
-	}, func(r *rig) {
-		r.put("a", 0, r.wall(), 0, 1)
-		r.Sleep(4 * time.Minute)
-		if _, isTold := r.pager.endsAt["hot P0"]; isTold && len(r.firing()) == 0 {
-			posted.Add(1)
-		}
-	})
-	var broken error
-	if posted.Load() > 0 {
-		broken = errors.New("the copy has closed the alert")
-	}
-	knownbug.Expect(t, "drill_restore_pages_production", broken, "the copy has closed the alert")
 }

@@ -40,9 +40,13 @@ type pager struct {
 	down   bool
 	endsAt map[string]time.Time // by rule and turbine
 	relay  func(body []byte)    // if not nil, it gets each post too
+
+	address     string            // of the last post
+	environment map[string]string // of the nodes
 }
 
-func (p *pager) post(_ context.Context, _ string, body []byte) error {
+func (p *pager) post(_ context.Context, address string, body []byte) error {
+	p.address = address
 	if p.down {
 		return errors.New("connection refused")
 	}

@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
@@ -91,28 +89,4 @@ func (r *rig) loseARevocation() {
 	if err := admit(heir, "contractor"); !errors.Is(err, accounts.ErrUnknown) {
 		r.World.Failf("once it is revoked again, it gets %v", err)
 	}
-}
-
-func TestABackupLacksThePasswordOfAnAlertmanager(t *testing.T) {
-	t.Parallel()
-	broken := brokenOnSomeSeed(t, oneGroupOnOne, func(r *rig) (found error) {
-		const password = "a-password-to-look-for"
-		var past storeHistory
-		look := func(when string) {
-			past.backUp(r, true)
-			for _, data := range past[len(past)-1].files {
-				if bytes.Contains(data, []byte(password)) {
-					found = errors.Join(found, errors.New("it is in a backup "+when))
-					return
-				}
-			}
-		}
-		r.put("a", 0, r.wall(), 0, 1)
-		r.applyRules(strings.Replace(hotRule, "//", "//ops:"+password+"@", 1))
-		look("of the rule")
-		r.surely(func(ctx context.Context, n *node.Node) error { return n.Rules.Delete(ctx, "hot") })
-		look("after the rule's deletion")
-		return found
-	})
-	knownbug.Expect(t, "backup_holds_notify_password", broken, "it is in a backup of the rule\nit is in a backup after the rule's deletion")
 }

@@ -1,0 +1,15 @@
+# shellcheck shell=bash
+# A lack of evidence closes no alert, and Alertmanager hears of each close.
+
+in=(./internal/sim/promises -run)
+
+mutant alerts-patience rules/late.go 'rule.Shift(in.Hold, by)' 'in.Hold' "${in[@]}" TestAnAlertWaitsAnHour
+mutant alerts-newest rules/alerts.go 'from = min(from, a.newestLate(device))' '_ = from' "${in[@]}" TestAnAlertWaitsAnHour
+mutant alerts-outages rules/late.go 'patience(a.horizon, a.outages)' 'patience(a.horizon, nil)' "${in[@]}" TestAnAlertOutlastsTheLoss
+mutant alerts-recall rules/recall.go 'last != nil && last.V == 1' 'last != nil && false' "${in[@]}" TestAnAlertOutlastsTheLoss
+mutant alerts-expired rules/late.go 'unended = math.MinInt64' '_ = unended' "${in[@]}" TestADeadDevicesAlertsOutlast
+mutant alerts-indexed storage/state/watch_marks.go ' || w.spec.IsCurrent() && w.holdings[d.key].Open' '' "${in[@]}" TestADeadDevicesAlertsOutlast
+mutant alerts-moved-close rules/notify.go 'homes.Of(e.Device) != g.Group' 'false' "${in[@]}" TestACloseMovesWithItsDevice
+mutant alerts-definition rules/silence.go 'cmp.Or(r.Defined, r.Changed)' 'math.MinInt64' "${in[@]}" TestASilenceOutlastsItsDefinition
+mutant alerts-intact rules/silence.go 'rule.Shift(from[device], 1)' 'math.MinInt64' "${in[@]}" TestASilenceOutlastsItsDefinition
+mutant alerts-orphans rules/episodes.go 'append(slices.Clone(s.of.doubt), s.episode)' 's.of.doubt' "${in[@]}" TestEpisodesFollowTheirPointsWhereNoLoss
