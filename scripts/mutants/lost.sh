@@ -20,3 +20,4 @@ mutant lost-ends-scanned query/scan/holds.go 'len(all[input].ends) > 0' 'false' 
 mutant lost-unspared-backup storage/state/lost_unrecorded.go 'run.Unspared &&' 'false &&' ./internal/storage/state -run TheirTraceHasGone
 mutant lost-unspared-restore backup/restore.go 'c.Version < cluster.Version7 &&' 'false &&' ./internal/sim/promises -run ABackupFromBeforeSparedValues
 mutant lost-deleted-by-name storage/home/erase.go '|| e.done.Index != 0 {' '|| true {' ./internal/sim/promises -run ThatHasLeftTheIndex
+mutant lost-unseen storage/state/spared.go 's.expiredUnseen(r, e) != nil' 'false' ./internal/storage/state -run ExpiredAfterItsRead

@@ -201,6 +201,27 @@ func TestARenameFromSomeTimeOnLeavesEarlierLostPointsToEndValues(t *testing.T) {
 	x.wantLogged(power.Stale(), retention.Value{Has: true, T: 10, V: standIn})
 }
 
+func TestARenameLeavesAPointThatExpiredAfterItsReadForALaterStep(t *testing.T) {
+	for _, isLogged := range []bool{false, true} {
+		x, mode := newExpiring(t, true), fieldOf("mode")
+		x.write(mode, false, 10, 50)
+		x.keepFrom(30)
+		clearing := &Bestow{Awaited: x.s.Applied + 1, Mirror: true, Values: []retention.Spared{{Series: mode}}}
+		if x.keepFrom(60); isLogged {
+			x.spare(mode, 10, 50)
+		}
+		clearing.Checked = x.s.Applied
+		x.apply(clearing)
+		r := x.s.index.find(mode)
+		if x.s.mayStoreNow(r, 10, 10) || !isLogged && !x.s.mayStoreNow(r, x.s.purgeFrom(r), 50) {
+			t.Error("just the point of time 50 should be left")
+		}
+		if isLogged {
+			x.wantValuesAt(mode, 50)
+		}
+	}
+}
+
 // The run lies around the lost point, and does not have it.
 func TestAnOlderArchiveIsStillEndedByALostPoint(t *testing.T) {
 	x, mode := newExpiring(t, true), fieldOf("mode")

@@ -32,7 +32,7 @@ type Found struct {
 type Bestow struct {
 	By      Writer
 	Checked uint64 // as in Replace
-	Awaited uint64 // as in Write
+	Awaited uint64 // as in Write; a Mirror also leaves the points that have expired since then
 	Values  []retention.Spared
 	// Mirror has each series take what the entry says, even if that is earlier or none. It then spares no point that has
 	// expired, or will have by the time Clock if that is not zero.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -241,6 +242,9 @@ func (e *Bestow) apply(s *State, _ []byte) *Result {
 	if s.fencedOff(e.By) || s.regroupedSince(e.Checked) || s.Bars(e.Awaited) {
 		return &Result{Stale: true}
 	}
+	if seen, has := s.seenBy(e); has && !s.readable(seen, seen+1) {
+		return &Result{Stale: true}
+	}
 	s.bestow(e)
 	return &Result{}
 }
@@ -258,8 +262,10 @@ func (s *State) bestow(e *Bestow) {
 		switch r := s.define(given[0].Series); {
 		case !e.Mirror:
 			s.addValue(r, given[0].Value)
+		case s.expiredUnseen(r, e) != nil:
+			s.eraseSeen(r, e)
 		case e.Within != nil && s.keepsLosses():
-			s.eraseExpired(r, e)
+			s.eraseExpired(r, e, *e.Within)
 		default:
 			values := valuesIn(given)
 			s.noteUntold(r)
@@ -294,9 +300,39 @@ func (s *State) addValue(r *record, value retention.Value) {
 	}
 }
 
-// eraseExpired takes from a series the points of an entry's span that have expired or are due, as a delete would.
-func (s *State) eraseExpired(r *record, e *Bestow) {
-	first, last, due := e.Within.First, e.Within.Last, s.dueBefore(r, e.Clock)
+// seenBy returns the index at which a rename has read the values that an entry takes from their old names.
+func (s *State) seenBy(e *Bestow) (index uint64, has bool) {
+	return e.Awaited - 1, e.Mirror && e.Awaited != 0 && s.keepsLosses()
+}
+
+// expiredUnseen returns the time that has expired since a rename's read, if the series may have had a point in it.
+func (s *State) expiredUnseen(r *record, e *Bestow) retention.Spans {
+	seen, has := s.seenBy(e)
+	if !has {
+		return nil
+	}
+	first, last := max(s.cutoffsAt(seen).of(r), s.dueBefore(r, e.Clock)), r.keepFrom-1
+	if first >= r.keepFrom || !s.mayStoreNow(r, first, last) && !s.sparings.now(r.id).hasValueIn(first, last) {
+		return nil
+	}
+	return retention.Spans{{First: first, Last: last}}
+}
+
+// eraseSeen leaves those points to a later step, since the new name has yet to get their value.
+func (s *State) eraseSeen(r *record, e *Bestow) {
+	seen, _ := s.seenBy(e)
+	within := retention.Spans{*cmp.Or(e.Within, &retention.Span{First: math.MinInt64, Last: math.MaxInt64})}
+	for _, span := range within.Less(s.expiredUnseen(r, e)) {
+		s.eraseExpired(r, e, span)
+	}
+	for _, moved := range s.sparings.at(r.id, seen).values().Within(within[0].First, within[0].Last) {
+		s.eraseGone(r, moved.T, moved.T)
+	}
+}
+
+// eraseExpired takes from a series the points of a span that have expired or are due by an entry's clock, as a delete would.
+func (s *State) eraseExpired(r *record, e *Bestow, span retention.Span) {
+	first, last, due := span.First, span.Last, s.dueBefore(r, e.Clock)
 	s.noteUntold(r)
 	s.recordErased(r, first, last, e.Recorded, due)
 	if before := max(r.keepFrom, due); first < before {
