@@ -13,7 +13,7 @@ mutant checkpoint-with-heads replication/consensus/checkpoint.go 'g.sinceBytes-b
 mutant checkpoint-before-heir replication/consensus/checkpoint.go 'r.leader != 0 && r.earns' 'r.earns' ./internal/sim/promises -run SlowHeirIsNotDeposed
 mutant tick-crowds-queries replication/control/tick.go 'share *= queriedWeight' 'share *= 1' ./internal/sim/overload -run KeepsMoreOfItsCoresIdle
 mutant backfill-takes-cores gateway/write/line.go 'case yields:' 'case yields && false:' ./internal/sim/overload -run OnlyABackfillGivesWay
-mutant late-seals-all storage/home/seal.go 'if r.sealer.forLate {' 'if false {' ./internal/sim/overload -run SealOnlyTheirDevices
+mutant late-seals-all storage/home/seal.go 'if r.sealer.only != nil {' 'if false {' ./internal/sim/overload -run SealOnlyTheirDevices
 mutant tick-below-a-trip replication/control/tick.go 'tick < time.Duration(p.cover.Load())' 'false' ./internal/sim/overload -run NoShorterThanSlowSyncs
 mutant replay-tiers storage/upkeep/merges.go ' && uint64(last-firstEnd) >= half/2' '' ./internal/storage/upkeep -run SealsOfAReplay
 mutant tick-ignores-batches replication/control/tick.go '|| c.isThrifty()' '' ./internal/sim/overload -run MostPostsAreBatches

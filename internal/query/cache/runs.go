@@ -210,7 +210,7 @@ func (c *Runs) Find(ref *cluster.FileRef, series uint32) *Copy {
 // Keep ends a wish. data is a slice file with the run, or nil if it could not be fetched. It returns the copy,
 // even if there is no room for it, or nil.
 func (c *Runs) Keep(ref *cluster.FileRef, series uint32, data []byte) *Copy {
-	const overhead = 384 // for the key, the Run and the lists that hold them
+	const overhead = 1024 // for the key, the Run, its File and the lists that hold them
 	run := &Copy{key: keyOf(ref, series), bytes: int64(cap(data)) + overhead}
 	file, err := slice.Open(data)
 	if err == nil {

@@ -42,7 +42,7 @@ type pageRun struct {
 
 // appendPieces cuts a run into pieces of at most so many points. A whole one may unpack to hundreds of megabytes.
 func appendPieces(runs []pageRun, whole pageRun, most int64) []pageRun {
-	count := int64(whole.Count)
+	count := whole.Count
 	if count <= most {
 		return append(runs, whole)
 	}
