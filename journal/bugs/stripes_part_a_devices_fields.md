@@ -2,6 +2,8 @@
 
 State: fixed
 
+Covers: third_copy_borrows_a_slower_field
+
 **Found by** the tester of the core, a model, on 18 real nodes, before any release.
 
 **How it shows.** A healthy cluster is placed by farm. 64 turbines have a week of wind and power at 1 Hz. Their power curve and the chart of `power - wind` get 422, and a mean with `where` gets 503 for good. Release 0.7.0 answers all, and copies nothing.
@@ -10,6 +12,7 @@ State: fixed
 
 **Fix.** One rule: two nodes have all of a span. Only the third copy of a slice lies by its stripe.
 That also covers runs that overlap, so the code that [steered a backfill](backfill_shares_only_an_anchor.md) into stripes is gone.
+The tester then found that the third copy of a fast field still took tasks, and copied a slow field for them: 125 MiB. A node that lacks an input now gets none while two nodes have all, as `TestANodeBorrowsASlowInputOnlyIfOneAloneHasAll` checks.
 
 | Not built | Why |
 |---|---|

@@ -127,8 +127,10 @@ func sitesOf(inputs [][]*Source) (at scatter.Sites) {
 		at.Nodes = slices.Clone(home)
 	}
 	slices.SortFunc(at.Nodes, func(a, b cluster.NodeID) int { return cmp.Or(cmp.Compare(held[b], held[a]), cmp.Compare(a, b)) })
-	// Borrowing a short run costs less than leaving the work to fewer nodes.
-	for at.Nodes = at.Nodes[:min(len(at.Nodes), mostNodes)]; at.Near < len(at.Nodes) && 8*held[at.Nodes[at.Near]] >= 7*held[at.Nodes[0]]; {
+	// Borrowing a short run costs less than leaving the work to one node, but not less than leaving it to two.
+	shared := len(at.Nodes) > 1 && held[at.Nodes[1]] == all
+	near := func(id cluster.NodeID) bool { return held[id] == all || !shared && 8*held[id] >= 7*held[at.Nodes[0]] }
+	for at.Nodes = at.Nodes[:min(len(at.Nodes), mostNodes)]; at.Near < len(at.Nodes) && near(at.Nodes[at.Near]); {
 		at.Near++
 	}
 	at.Copies = at.Near > 0 && 8*held[at.Nodes[0]] < 7*all
