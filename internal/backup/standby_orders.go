@@ -130,10 +130,14 @@ func (a *action) checkFollowable(ctx context.Context, c *archive.Catalogue, sour
 }
 
 func (s *Service) checkRelease(b *archive.Backup) error {
-	if !s.Control.Topology().Has(b.Version) {
-		return cluster.Errorf(cluster.BadRequest, "backup %s is from a later release of Shardline: upgrade the standby", b.ID)
+	t, cure := s.Control.Topology(), "upgrade the standby"
+	if t.Has(b.Version) {
+		return nil
 	}
-	return nil
+	if t.HoldVersion {
+		cure += ", and end the hold on its version with shardline admin upgrade --release"
+	}
+	return cluster.Errorf(cluster.BadRequest, "backup %s is from a later release of Shardline: %s", b.ID, cure)
 }
 
 // findSource returns the cluster that is named or meant, once all nodes see the store.

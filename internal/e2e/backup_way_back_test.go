@@ -70,5 +70,5 @@ func TestTheReleaseBeforeTakesTheBackupsOfAHeldUpgrade(t *testing.T) {
 	start(1).fails("later release", "restore", "--from", to)
 	held.fails("finish the upgrade first", "restore", "--from", to)
 	held.fails("finish the upgrade first", "restore", "--from", to, "--match", "fresh")
-	held.fails("later release", "standby", "follow", "--from", to)
+	held.fails("later release of Shardline: upgrade the standby, and end the hold", "standby", "follow", "--from", to)
 }
