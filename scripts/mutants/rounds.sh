@@ -25,3 +25,4 @@ mutant all-sluggish net/liveness/sluggish.go '+2*others[len(others)/2]' '' ./int
 mutant cut-for-each-gateway gateway/write/trip.go 'ofTick(parcels))' 'uncovered(parcels))' ./internal/sim/overload -run ShareOneCut
 mutant sync-for-each-leader storage/home/bundle_count.go 's.Host.BeginTick(wait)' '' ./internal/sim/overload -run ShareOneSync
 mutant fleet-as-batches gateway/write/pace.go 'fleetPosts = 32' 'fleetPosts = 1 << 30' ./internal/sim/overload -run AFleetOfLargePosts
+mutant loaded-is-sluggish net/liveness/sluggish.go ' && !l.loaded' '' ./internal/sim/overload -run OwnWorkSlows

@@ -45,7 +45,7 @@ func (h *Host) Run(ctx context.Context) error {
 		verdictAt := h.peers.Pulses.Judge(now, max(now-wakeAt, 0), disk, eager)
 		interval, elapsed := h.peers.Pulses.Interval(), time.Duration(0)
 		if beat := pulsedAt - pulsedAt%interval + interval; now >= beat { // on a beat, with the node's other loops
-			h.peers.Pulses.NoteTimer(max(now-max(wakeAt, beat), 0), interval)
+			h.peers.NoteTimer(max(now-max(wakeAt, beat), 0), interval)
 			pulsedAt, elapsed = now, min(now-pulsedAt, liveness.IdleInterval)
 			lag, deaf := disk, false
 			if stall := h.Stall(); stall != nil {

@@ -51,6 +51,27 @@ func TestASluggishLeaderHandsOverUntilItHasItsCoresAgain(t *testing.T) {
 	})
 }
 
+// Its timers are as late, but it uses its cores meanwhile.
+func TestALeaderThatItsOwnWorkSlowsKeepsItsLeads(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, 5, 5, func(r *rig) error {
+		r.Sleep(5 * time.Second)
+		before, busy := r.terms(), r.Machines[r.topology.Group(cluster.ControlGroup).Replicas[0]-1]
+		defer r.starve(busy)()
+		r.World.Main().Go(func() {
+			for range 200 {
+				r.Sleep(100 * time.Millisecond)
+				busy.Process.Cores.Busy += 150 * time.Millisecond
+			}
+		})
+		r.Must(r.send(15*time.Second, 10, agentWrites(3)).failures())
+		if r.terms() != before {
+			return fmt.Errorf("%d elections", r.terms()-before)
+		}
+		return nil
+	})
+}
+
 func TestNodesThatAreAllSluggishMoveNoLead(t *testing.T) {
 	t.Parallel()
 	onSeeds(t, 5, 5, func(r *rig) error {
