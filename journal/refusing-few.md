@@ -26,7 +26,7 @@ The loads have 1 to 9 gateways, viewers that ask again or requests at random, an
 ## Many gateways
 
 A gateway with three waiters cannot tell a few long charts from its share of a flood. With the third row, 48 gateways spared a flood's first queries all at once, and the p99 of `TestFloodFromDiskMakesNoWorkDearer` went from 1.4 s to 4.1.
-So the debt alone still decides once the waiters, times the cluster's nodes, are over 64. That p99 is then 1.6 s. Beyond 64 nodes nothing has changed, and a rare class there can still be refused too soon.
+So the debt alone still decides once the waiters, times the cluster's nodes, are over 64. That p99 is then 1.6 s. That bound later came to count [only while the nodes have queues](bugs/rare_queries_refused_too_soon.md).
 
 On five real nodes a dozen waiters were still too many to spare. So [the debt also decides for more than six](bugs/spared_queries_wait_for_one_place.md), and the last row of the table was adopted after all.
 

@@ -40,10 +40,12 @@ func askBehindThree(t *testing.T, nodes, waiters int) (refusals error) {
 }
 
 func TestAFewWaitersOfARareSizeAreNotRefused(t *testing.T) {
-	for _, c := range []struct{ nodes, waiters, moreNodes, moreWaiters int }{{64, 1, 65, 1}, {32, 2, 33, 2}, {3, 6, 3, 7}} {
-		if err := askBehindThree(t, c.nodes, c.waiters); err != nil {
-			t.Fatalf("%d waiters on %d nodes: %v", c.waiters, c.nodes, err)
+	for _, nodes := range []int{3, 33, 65, 1000} {
+		for waiters := 1; waiters <= 6; waiters++ {
+			if err := askBehindThree(t, nodes, waiters); err != nil {
+				t.Errorf("%d waiters on %d nodes: %v", waiters, nodes, err)
+			}
 		}
-		knownbug.Expect(t, "rare_queries_refused_too_soon", askBehindThree(t, c.moreNodes, c.moreWaiters), `(too much work is waiting\n?)+`)
 	}
+	knownbug.Expect(t, "rare_queries_refused_too_soon", askBehindThree(t, 3, 7), `(too much work is waiting\n?)+`)
 }

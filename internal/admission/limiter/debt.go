@@ -77,10 +77,11 @@ func (p *Permit) isExcess(now time.Duration) bool {
 const crowd = 64
 
 // mayBeCrowd reports whether the waiters of a request's class are too many to have met by chance, or would swamp the nodes
-// if each gateway let in as many.
+// if each gateway let in as many. If the others did, the nodes would by now have queues.
 func (p *Permit) mayBeCrowd() bool {
-	waiters := p.class().waiters
-	return waiters > 2*few || p.l.Gateways != nil && waiters*p.l.Gateways() > crowd
+	c := p.class()
+	hasQueues := c.queue > 0 || c.met >= tuning.BurstTarget
+	return c.waiters > 2*few || hasQueues && p.l.Gateways != nil && c.waiters*p.l.Gateways() > crowd
 }
 
 // behind returns the debt by which a request is judged. That is at least the work that waits, since requests which never
