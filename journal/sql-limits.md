@@ -17,7 +17,7 @@ Whatever can be large is taken from the budget, and looks whether its statement 
 | Stopping | A flag, read at every row and every call on a long value | Looking every 4,096 steps. A step can be a comparison of two documents, of 30 ms |
 | Answers of the cluster | The client counts each as it reads it. One that is over the page's size is dropped, and its length tells the pager how to divide | Reserving a page's room before asking: 500 small statements would reserve it all. Counting after decoding: they could all decode at once |
 | A page's size | A 32nd of the free memory, times the free share. That is 32 MiB on an idle server with 1 GiB | A fixed share of what is free halves that with every 22 idle cursors, and so soon leaves nothing for their fixed costs |
-| Fairness | The last 16th of the budget is only for connections that hold under a 256th of it, or 1 MiB | Ending idle cursors early would break the ten minutes that they are promised |
+| Fairness | The last 16th of the budget is only for connections that hold under a 256th of it, or 1 MiB, and not for cursors | We first went by size alone, and 38 small cursors then took all of 32 MiB. Ending idle cursors early would break the ten minutes that they are promised |
 
 ## What it costs
 

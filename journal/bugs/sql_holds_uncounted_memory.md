@@ -23,4 +23,4 @@ Patterns were compiled without a count, and conditions were copied to each branc
 **Fix.** Whatever can be large is taken from the budget, and looks whether its statement must stop. [sql-limits](../sql-limits.md) has the design and its costs.
 
 **Tests.** `TestNoStatementTakesSQLPastItsMemory` and `TestNoStatementOutlastsItsTimeout` send the real program a statement for each of these causes, and random ones. `TestAPlanGrowsOnlyAsItsStatementDoes`, `TestARankingCountsTowardsSQLsMemory`,
-`TestAPageOfGroupsCountsTowardsSQLsMemory`, `TestSmallPagesChangeNoAnswer` and `TestOneReadersCursorsLeaveRoomForOthers` each check one part.
+`TestAPageOfGroupsCountsTowardsSQLsMemory`, `TestSmallPagesChangeNoAnswer` and `TestIdleCursorsLeaveRoomForOthers` each check one part.

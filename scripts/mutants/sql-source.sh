@@ -9,5 +9,6 @@ mutant sql-cut-line sql/pushdown/aggregate.go 'whole = nil' 'whole = window' ./i
 mutant pager-within ../client/pager.go 'withMatchers(p.whole.Within, matchers)' 'withMatchers("", matchers)' ./internal/e2e -run PagesKeepWithin
 mutant sql-grown sql/tree/expr.go 'const MaxGrownSize = 200' 'const MaxGrownSize = 1 << 30' ./internal/e2e -run PlanGrowsOnly
 mutant sql-ranking sql/pushdown/ranked.go 'tree.PartBytes + v.Bytes()' 'tree.PartBytes' ./internal/e2e -run RankingCounts
-mutant sql-reserve sql/exec/budget.go 'limit -= limit / 16' 'limit -= 0' ./internal/sql/pgwire -run LeaveRoomForOthers
+mutant sql-reserve sql/exec/budget.go 'limit -= limit / 16' 'limit -= 0' ./internal/sql/pgwire -run LeavesTheLastOfTheMemory
+mutant sql-cursor-reserve sql/exec/budget.go ' || b.forCursor.Load()' '' ./internal/sql/pgwire -run LeaveRoomForOthers
 mutant page-undivided ../client/pager.go 'unbounded.whole.PageBytes = 0' '' ./internal/e2e -run SmallPagesChange

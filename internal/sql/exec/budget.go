@@ -13,13 +13,22 @@ type Budget struct {
 	limit int64
 	used  atomic.Int64
 	whole *Budget // of which this is a share
+	// forCursor is set while what a share takes may be kept for long.
+	forCursor atomic.Bool
 }
 
 // NewBudget makes a budget of so many bytes.
 func NewBudget(bytes int64) *Budget { return &Budget{limit: bytes} }
 
-// Share returns one connection's. The last sixteenth of the budget is only for shares that hold little, so no reader shuts out the others.
+// Share returns one connection's. The last sixteenth of the budget is only for shares that hold little, and not for cursors.
+// So neither one reader nor many idle ones shut out the others.
 func (b *Budget) Share() *Budget { return &Budget{limit: b.limit, whole: b} }
+
+// ForCursor says that what a share takes until done is called may be kept while its client is idle.
+func (b *Budget) ForCursor() (done func()) {
+	before := b.forCursor.Swap(true)
+	return func() { b.forCursor.Store(before) }
+}
 
 // Take fails with OutOfMemory if so many bytes are not left.
 func (b *Budget) Take(bytes int) error {
@@ -28,7 +37,7 @@ func (b *Budget) Take(bytes int) error {
 	}
 	used, limit := b.used.Add(int64(bytes)), b.limit
 	if b.whole != nil {
-		if isLittle := used <= max(1<<20, limit/256); !isLittle {
+		if isLittle := used <= max(1<<20, limit/256); !isLittle || b.forCursor.Load() {
 			limit -= limit / 16
 		}
 		used = b.whole.used.Add(int64(bytes))

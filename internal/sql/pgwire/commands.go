@@ -125,6 +125,7 @@ func (c *conn) declare(m *syntax.Declare, from *portal) error {
 	if c.portals[m.Name] != nil {
 		return value.Errorf(value.DuplicateCursor, "cursor %q already exists", m.Name)
 	}
+	defer c.budget.ForCursor()()
 	cursor := &portal{command: &syntax.Select{}, hold: m.Hold, bytes: from.bytes, result: from.result}
 	cursor.columns, from.result = c.columnsOf(m.Query, cursor.result.query.Columns), nil
 	if m.Binary {

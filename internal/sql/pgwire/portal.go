@@ -3,6 +3,7 @@ package pgwire
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -96,6 +97,10 @@ func (c *conn) openPortal(s *statement, m *pgproto3.Bind) (*portal, error) {
 		return nil, err
 	}
 	p := &portal{command: s.command, bytes: portalBytes + len(name)}
+	_, isCursor := s.command.(*syntax.Declare)
+	if isCursor {
+		defer c.budget.ForCursor()()
+	}
 	var columns []value.Column
 	if query := queryOf(s.command); query != nil {
 		var err error
@@ -106,7 +111,7 @@ func (c *conn) openPortal(s *statement, m *pgproto3.Bind) (*portal, error) {
 	} else if name == "" {
 		p.bytes = 0 // ROLLBACK and CLOSE must work when the memory is spent
 	}
-	if _, isCursor := s.command.(*syntax.Declare); isCursor || name != "" { // it may outlast its statement
+	if isCursor || name != "" { // it may outlast its statement
 		p.bytes += s.bytes
 	}
 	p.columns = c.columnsOf(s.command, columns)
@@ -220,6 +225,9 @@ func (c *conn) checkToken(r *result) error {
 
 // read passes up to so many of a result's rows to use, and returns how many.
 func (c *conn) read(r *result, most int64, use func(row []value.Value) error) (count int64, _ error) {
+	if most < math.MaxInt64 {
+		defer c.budget.ForCursor()()
+	}
 	err := c.stoppably(r.ctx, r.stop, func() error {
 		for count < most {
 			rows, err := r.next(most - count)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/shardline/shardline/internal/sql/sqltest"
@@ -242,12 +243,29 @@ func TestAClosedConnectionIsNotTheLastRow(t *testing.T) {
 	}
 }
 
-func TestOneReadersCursorsLeaveRoomForOthers(t *testing.T) {
+func TestIdleCursorsLeaveRoomForOthers(t *testing.T) {
+	for _, each := range []int{1, 1000} {
+		h := start(t, Config{}, "")
+		var conn *pgconn.PgConn
+		var err error
+		for i := 0; err == nil; i++ {
+			if i%each == 0 {
+				conn = h.connect()
+				h.check(h.run(conn, "BEGIN"))
+			}
+			err = h.run(conn, fmt.Sprintf("DECLARE c%d CURSOR FOR SELECT generate_series(1, 9999); FETCH c%[1]d", i))
+		}
+		h.wantCode(err, value.OutOfMemory)
+		h.check(h.run(h.connect(), "SELECT * FROM t ORDER BY s"))
+	}
+}
+
+func TestOneReaderLeavesTheLastOfTheMemory(t *testing.T) {
 	h := start(t, Config{}, "")
 	greedy := h.connect()
-	err := h.run(greedy, "BEGIN")
+	var err error
 	for i := 0; err == nil; i++ {
-		err = h.run(greedy, fmt.Sprintf("DECLARE c%d CURSOR FOR TABLE t", i))
+		_, err = greedy.Prepare(t.Context(), fmt.Sprint("s", i), "SELECT '"+strings.Repeat("x", 1000)+"'", nil)
 	}
 	h.wantCode(err, value.OutOfMemory)
 	h.check(h.run(h.connect(), "SELECT * FROM t ORDER BY s"))
