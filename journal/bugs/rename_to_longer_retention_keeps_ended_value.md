@@ -26,6 +26,7 @@ It costs a look at the state for each such span that a query meets, and up to th
 
 **Still open.** A point that is stored inside a lost span holds up to the next one that is stored there, though lost points may have lain between. A point inside a lost span of another kind holds up to that span's end.
 The other way round, the last point of a partial reload should hold until the lost one after it, and does not. Nor does that of a whole reload, if a delete has cut the span's end, or release 0.6.1 expired it.
+A rename of a part of a span takes that part along, though it may have had no point, and so can end a value of the new name. Under release 0.7.0, all the time before a spared value is one span.
 
 **No bounded record can be exact.** Let a span have n lost points. Relax the rule, and store a point at any time t inside it. Its value must hold up to the next lost point, and no further, so the answer names that point.
 One such probe for each copy of the cluster would spell out all n times. Two histories that leave the same record get the same answers, so the record must tell all sets of n times apart. It would grow with the history that retention is there to free.
