@@ -69,6 +69,25 @@ func TestAnOlderArchiveLeavesAValueBeforeALoggedOne(t *testing.T) {
 	})
 }
 
+func TestAFormulaTakesBothValuesOfASeriesAndHasNoPointForEither(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, inOneWindow, func(r *rig) {
+			s, rated, power := newSparing(r), fieldOf(0, "rated"), fieldOf(0, "power")
+			s.store(reading{fieldOf(0, "mode").Text(), spareSlot(0), "running derated"}, reading{rated, spareSlot(12), "9"},
+				reading{power, spareSlot(0), "1"}, reading{power, spareSlot(8), "2"}, reading{power, spareSlot(14), "3"})
+			s.setRule("rated", 20)
+			s.setRule("rated", 0)
+			s.store(reading{rated, spareSlot(1), "7"})
+			s.setRule("rated", 6)
+			got, err := s.exportHeadrooms()
+			r.Must(err)
+			result := fieldOf(0, "headroom")
+			r.Must(sameLines("the formula's points", got, []string{pointLine(result, spareSlot(8), "5"), pointLine(result, spareSlot(14), "6")}))
+		})
+	})
+}
+
 func TestBothValuesOfASeriesReachARestoreAndAStandby(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
