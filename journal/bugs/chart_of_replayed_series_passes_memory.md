@@ -22,6 +22,8 @@ Covers: chart_of_replayed_series_passes_memory
 | Charts answered, and the slowest | 0 of 12, 5.1 s | 72 of 72, 0.09 s |
 | The slowest post | 3.9 s | 0.07 s |
 
+Ten times as many points were then replayed in 46 s, beside charts, aggregates, formulas and the fleet's posts. The node took 886 MiB at most, all 412 requests were answered, and the slowest took 0.27 s, though seals kept overtaking them.
+
 **What lost.** A seal at any one long series would come every few requests of a replay, or else miss 60 sensors that are each just short of it. A scan of all heads costs as much as the writes that it follows.
 
 **Cost.** Eight bytes of each device, and an addition for each column. The count is no part of the stored state, so nothing waits for a version. A replay gets 503 sooner while its group cannot seal.

@@ -23,6 +23,8 @@ And a window with more text than its disk writes in 30 s was merged again and ag
 | `text_backfill_passes_memory`, 256 MiB | 527 MiB, with a slice of 481 | 161 MiB, with slices of 8 |
 | `text_merge_never_ends` | Never purged | Purged after 136 s, and no merge given up |
 
+With the longest records, of 4,000 bytes, sent so that every run had to be recoded, a node of 256 MiB took 211 at most. That was for 480 MB of noise. For 960 MB that packed into 3, it took 201.
+
 **Cost.** Text lies in more files, of about 8 bytes times the points of a full one. A holder that hangs in a large merge, and still answers pings, is given up later.
 
 **Tests.** `TestAMergeKeepsFilesOfTextToTheirSize`, `TestFilesOfTextOfVersion4EndWhereTheyDid`, `TestJobsOfTextAreBoundedByTheirBytes`, `TestAMergeOfTextHasTimeForItsBytes` and `TestAMergeEndsHoweverSlowItIs`.

@@ -33,8 +33,8 @@ The tester gave its copy the new rules of formulas, TLS, wrong clocks, full inde
 | Deleting raw series erases their statistics | Yes, for those that are not final, as the reference says. The manual's cure for a full disk now keeps them |
 | Exports disagree | No, in about 12,000 under faults |
 | A change of a hold that was given up undoes a later one | No, in 40 tries |
-| The first report decides a merge | No, in two tries |
-| "No sound copy of slice" with no fault | Not tried without faults |
+| The first report decides a merge | Not on real nodes, in two tries. It did with a faulty holder in a test, and is [fixed](../bugs/first_report_decides_a_merge.md) |
+| "No sound copy of slice" with no fault | Yes, in the simulation. It loses nothing, and is [fixed](../bugs/move_reports_a_merged_slice_missing.md) |
 | Moving a spared value marks no rule; episodes get a second 0 in moves; older clients' paged held answers | Not tried |
 
 ## Leads that are not traced

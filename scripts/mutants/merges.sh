@@ -23,3 +23,4 @@ mutant dense-unsealed storage/home/seal.go 'r.isDense(stats) && !r.headIsLarge(s
 mutant dense-unbounded storage/home/room.go '(!long || !r.isTooLong(stats))' 'true' ./internal/storage/home -run CannotBeSealed
 mutant move-of-merged storage/repair/move.go '!p.State.HasFile(f.Ref.ID)' 'false' ./internal/sim/promises -run BeforeItsTurnToMove
 mutant transfer-whole-runs storage/home/transfer_copy.go 'if count <= most {' 'if true {' ./internal/sim/promises -run LongRunInPieces
+mutant scratch-kept storage/state/state.go 's.columnScratchBytes() > keptScratchBytes' 'false' ./internal/storage/state -run ItsLongestColumn

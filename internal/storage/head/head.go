@@ -256,6 +256,11 @@ type Writer struct {
 	repacked []byte // the values of those that were coded
 }
 
+// ScratchBytes returns about how much memory it keeps for reuse.
+func (hw *Writer) ScratchBytes() int {
+	return cap(hw.values) + cap(hw.spare) + cap(hw.repacked) + 8*(cap(hw.t)+cap(hw.v))
+}
+
 // Shed lets go of the memory that a large write has left.
 func (hw *Writer) Shed() { *hw = Writer{shapes: hw.shapes} }
 

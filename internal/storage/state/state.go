@@ -187,6 +187,9 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 	if len(s.index.byLabel) > labels || len(s.index.byLabel) < labels && s.LastSplit != 0 { // lists should lose what has moved
 		s.labeled = index
 	}
+	if s.columnScratchBytes() > keptScratchBytes {
+		s.shedScratch()
+	}
 	return result
 }
 

@@ -148,9 +148,21 @@ func (s *State) endWrite(bytes int) {
 	clear(s.stretches)
 	s.fragments, s.stretches = s.fragments[:0], s.stretches[:0]
 	if bytes > 1<<20 {
-		s.scratch = scratch{}
-		s.heads.Shed()
+		s.shedScratch()
 	}
+}
+
+// keptScratchBytes is what a state keeps between entries, of the memory that follows the length of a column or a head.
+// An entry's size tells nothing of that, and each of a node's replicas would keep what its longest one took.
+const keptScratchBytes = 512 << 10
+
+func (s *State) columnScratchBytes() int {
+	return 16*(cap(s.fresh)+cap(s.stored)) + 8*(cap(s.t)+cap(s.v)+cap(s.reader.T)+cap(s.reader.V)) + s.heads.ScratchBytes()
+}
+
+func (s *State) shedScratch() {
+	s.scratch = scratch{}
+	s.heads.Shed()
 }
 
 // meetsAdded reports whether a write may have points in files that its leader did not look at.
