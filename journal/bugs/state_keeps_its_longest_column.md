@@ -4,9 +4,9 @@ State: fixed
 
 **Found by** a developer, a model, in heap profiles of a short soak on three nodes.
 
-**How it showed.** In ten minutes a node's heap at rest went from 27 to 46 MiB. Nearly half of the rise was the scratch memory with which states apply their entries.
+**How it showed.** In ten minutes a node's heap at rest went from 27 to 46 MiB. Over a third of the rise was the scratch memory with which states apply their entries.
 
-**Cause.** A state let go of that only after an entry of over 1 MiB. But the scratch follows the points of a column or a head, at up to 60 bytes each, and half a million points can pack into a few kilobytes.
+**Cause.** A state let go of that only after an entry of over 1 MiB. But the scratch follows the points of a column or a head, at up to 60 bytes each, and half a million points can pack into tens of kilobytes.
 So each replica kept what its longest column had taken, and no limit counted it.
 
 **Fix.** After any entry, a state lets go of such memory beyond 512 KiB.
