@@ -54,6 +54,8 @@ func TestEpisodesChangeNoAnswerAboutAField(t *testing.T) {
 			}
 		}
 	}
+	many := strings.Repeat(`"power{site=\"none\"}", `, 20) + `"power{site=\"north\"}", "high"`
+	s.wantOnly(s.wantAnswer(0, rootToken, `POST /api/v1/aggregate {"series": [`+many+`], "functions": ["count"], "by": []}`, "200"), `"count":[2]`, `"high"`)
 	s.wantOnly(s.listing(rootToken, `{site="north"}`)(), `"high"`, `"later"`, `!"wind"`)
 	s.wantOnly(s.listing(rootToken, `later{site="north"}`)(), "_alerts")
 	s.wantAnswer(0, rootToken, "POST /write?precision=s m,site=south later=1 60", "204")

@@ -41,6 +41,9 @@ func (q *query) alerts() (all []selector.Alert, complete bool) {
 	return q.gw.cfg.Alerts()
 }
 
+// mostProbes is how many of a request's selectors are asked about. For more, it is cheaper to ask about the alerts' names.
+const mostProbes = 16
+
 // hideNamesakes leaves out the episodes that bear a field's name, unless a selector names their measurement. That takes a
 // round or two, which the names of the alerts spare nearly all queries.
 func (q *query) hideNamesakes(ctx context.Context, selectors []string) ([]string, error) {
@@ -64,25 +67,37 @@ func (q *query) hideNamesakes(ctx context.Context, selectors []string) ([]string
 	if len(doubtful) == 0 {
 		return selectors, nil
 	}
-	hidden, err := q.findNamesakes(ctx, probes)
+	var known []string // nil if any name may be an alert's
+	for i := 0; i < len(alerts) && complete; i++ {
+		known = append(known, alerts[i].Name)
+	}
+	if complete && len(probes) > mostProbes {
+		probes = selector.Named("{}", known)
+	}
+	hidden, err := q.findNamesakes(ctx, probes, known)
 	if err != nil || len(hidden) == 0 {
 		return selectors, err
 	}
 	selectors = slices.Clone(selectors)
 	for _, i := range doubtful {
-		selectors = append(selectors, selector.EpisodesBut(selectors[i], hidden))
+		sel, _ := selector.Parse(selectors[i])
+		if names := sel.ListedNames(); names == nil || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(hidden, name) }) {
+			selectors = append(selectors, selector.EpisodesBut(selectors[i], hidden))
+		}
 		selectors[i] = selector.WithoutEpisodes(selectors[i])
 	}
 	return selectors, nil
 }
 
 // findNamesakes returns the names of those episodes of some selectors that a field has too, on any readable device.
-func (q *query) findNamesakes(ctx context.Context, selectors []string) ([]string, error) {
+// If the alerts are known, only their names count.
+func (q *query) findNamesakes(ctx context.Context, selectors, known []string) ([]string, error) {
 	var episodes, others []string
 	for _, text := range selectors {
 		episodes, others = append(episodes, selector.OnlyEpisodes(text)), append(others, selector.WithoutEpisodes(text))
 	}
 	left, err := q.listNames(ctx, episodes)
+	left = slices.DeleteFunc(left, func(name string) bool { return known != nil && !slices.Contains(known, name) })
 	namesakes := map[string]bool{}
 	// The request's own series come first. They mostly settle it, with no group that the request does not need.
 	for _, among := range [][]string{others, {selector.WithoutEpisodes("{}")}} {

@@ -230,7 +230,7 @@ func (a *alerting) episodesOf(f *finding) (res result, mayDiffer bool) {
 	res.points, res.episodes = a.transitions(f.spans, res.source), f.spans
 	isExplained := goesOn && a.isEpisodeOn(f.device, f.spans[0]) || a.older[f.device] || len(res.points) > 0 && res.points[0].T == f.From
 	isExplained = isExplained || f.holding.Open && f.holding.Until == 0 && len(f.spans) == 0 // its points have expired
-	if was.Open && was.Until == 0 && was.Since < res.source.From && !isExplained { // it has ended by no change of points, but of the rule
+	if was.Open && was.Until == 0 && was.Since < res.source.From && !isExplained {           // it has ended by no change of points, but of the rule
 		res.points = slices.Insert(res.points, 0, chart.Point{T: f.From})
 	}
 	if len(res.points) == 0 && !isRecent && !a.mayBeStored() && res.source.From == f.From {
@@ -242,6 +242,7 @@ func (a *alerting) episodesOf(f *finding) (res result, mayDiffer bool) {
 
 // reportHolding adds what has changed of a device's alert to the round's report. If it has closed, it did so at some time.
 func (r *round) reportHolding(was, now rule.Holding, end int64) {
+	now.IsOld = was.IsOld && now.Open
 	switch {
 	case was == now && !r.recalled[was.Device]:
 	case now.Device == "":
@@ -250,7 +251,7 @@ func (r *round) reportHolding(was, now rule.Holding, end int64) {
 		r.report.Holdings = append(r.report.Holdings, now)
 	}
 	if was.Open && !now.Open && r.Notify != "" {
-		r.report.Ended = append(r.report.Ended, rule.Ended{Device: was.Device, Span: rule.Span{From: was.Since, To: end}})
+		r.report.Ended = append(r.report.Ended, rule.Ended{Device: was.Device, Span: rule.Span{From: was.Since, To: end}, IsOld: was.IsOld})
 	}
 }
 

@@ -97,7 +97,7 @@ func (g *group) send(ctx context.Context, p *program, told *notified, now time.T
 		}
 		hasMoved := p.Alert != nil && !p.Deleted && homes.Of(e.Device) != g.Group
 		if next.closed[e] = first; !isTold || sendsAll && !hasMoved {
-			alerts = append(alerts, posted(p, e.Device, e.Span.From, time.Unix(0, min(e.Span.To, now.UnixNano()))))
+			alerts = append(alerts, posted(p, e.Device, e.IsOld, e.Span.From, time.Unix(0, min(e.Span.To, now.UnixNano()))))
 		}
 		if sendsAll && began >= first+resendClosedFor {
 			done = append(done, e)
@@ -107,7 +107,7 @@ func (g *group) send(ctx context.Context, p *program, told *notified, now time.T
 	}
 	for _, h := range open {
 		if since, has := told.open[h.Device]; sendsAll || !has || since != h.Since {
-			alerts = append(alerts, posted(p, h.Device, h.Since, now.Add(alertLife)))
+			alerts = append(alerts, posted(p, h.Device, h.IsOld, h.Since, now.Add(alertLife)))
 		}
 		next.open[h.Device] = h.Since
 	}
@@ -127,7 +127,7 @@ func (g *group) handOverEnded(ctx context.Context, p *program, homes cluster.Hom
 	moved = moved[:min(len(moved), handedAtOnce)]
 	given, takers := make([]rule.Given, len(moved)), map[cluster.GroupID]bool{}
 	for i, e := range moved {
-		given[i] = rule.Given{Device: e.Device, Ended: e.Span}
+		given[i] = rule.Given{Device: e.Device, Ended: &e}
 	}
 	g.sendGiven(ctx, p, homes, given, takers)
 	return slices.DeleteFunc(moved, func(e rule.Ended) bool { return !takers[homes.Of(e.Device)] })
@@ -163,9 +163,9 @@ type postedAlert struct {
 var notInLabelNames = regexp.MustCompile(`^[0-9]|[^a-zA-Z0-9_]`)
 
 // posted spells the names of labels as every release of Alertmanager takes them.
-func posted(p *program, device series.Device, since int64, end time.Time) postedAlert {
+func posted(p *program, device series.Device, isOld bool, since int64, end time.Time) postedAlert {
 	a := postedAlert{map[string]string{"alertname": p.Name}, time.Unix(0, shownSince(&p.spec, since)).UTC(), end.UTC()}
-	isRespelled, isCurrent := false, p.spec.IsCurrent() // an older leader would post the same alert without the deviceLabel
+	isRespelled, isCurrent := false, p.spec.IsCurrent() && !isOld // an alert keeps its labels
 	for own, value := range series.Labels(device) {
 		name := notInLabelNames.ReplaceAllString(own, "_")
 		for a.Labels[name] != "" || name == deviceLabel && isCurrent {

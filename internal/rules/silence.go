@@ -185,17 +185,19 @@ func (r *round) comparableFrom(ctx context.Context, batch []job) (map[series.Dev
 	if err != nil {
 		return nil, err
 	}
-	var crossing []probe
-	devices = devices[:0]
+	var (
+		crossing  []probe
+		crossedOn []series.Device
+	)
 	for i, last := range lasts {
 		if last != nil && last.V == 1 {
-			crossing, devices = append(crossing, probes[i]), append(devices, batch[i].device)
+			crossing, crossedOn = append(crossing, probes[i]), append(crossedOn, devices[i])
 		}
 	}
 	ends, err := r.nearest(ctx, access.Unlimited, crossing, chart.First)
 	for i, end := range ends {
-		if from[devices[i]] = math.MaxInt64; end != nil {
-			from[devices[i]] = rule.Shift(end.T, 1)
+		if from[crossedOn[i]] = math.MaxInt64; end != nil {
+			from[crossedOn[i]] = rule.Shift(end.T, 1)
 		}
 	}
 	return from, err

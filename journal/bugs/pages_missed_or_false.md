@@ -2,7 +2,7 @@
 
 State: fixed
 
-Covers: late_device_never_alerts, silence_pages_for_statistics, two_devices_share_one_alert
+Covers: late_device_never_alerts, silence_pages_for_statistics, two_devices_share_one_alert, upgrade_leaves_alert_firing
 
 **Found by** testers of rules, models, on release 0.7.0.
 
@@ -15,4 +15,4 @@ In each case the rule is accepted, and names no problem.
 | Devices labelled `水泵=1` and `风机=1` are one alert in Alertmanager, so the close of one resolves both until the next post | Each letter of a label's name that is not ASCII is sent as `_` | `TestDevicesWhoseLabelsAreNotASCIIHaveAnAlertEach` |
 
 **Fix.** An alert also opens if it was due at its device's newest point, and that is under an hour old. A silence that names neither a measurement nor a field skips the series that rules claim.
-A post that respells a label also has the exact labels, as `_device`. [open-alerts](../open-alerts.md) has the choices.
+A post that respells a label also has the exact labels, as `_device`. A tester found that this made a second alert of one that was open at the upgrade, so those now keep their labels (`TestAnAlertKeepsItsLabelsThroughAnUpgrade`). [open-alerts](../open-alerts.md) has the choices.

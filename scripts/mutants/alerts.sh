@@ -9,6 +9,7 @@ mutant alerts-outages rules/late.go 'patience(a.horizon, a.outages)' 'patience(a
 mutant alerts-recall rules/recall.go 'last != nil && last.V == 1' 'last != nil && false' "${in[@]}" TestAnAlertOutlastsTheLoss
 mutant alerts-expired rules/late.go 'unended = math.MinInt64' '_ = unended' "${in[@]}" TestADeadDevicesAlertsOutlast
 mutant alerts-indexed storage/state/watch_marks.go ' || w.spec.IsCurrent() && w.holdings[d.key].Open' '' "${in[@]}" TestADeadDevicesAlertsOutlast
+mutant alerts-old-labels rules/alerts.go 'was.IsOld && now.Open' 'false' "${in[@]}" TestAnAlertKeepsItsLabels
 mutant alerts-moved-close rules/notify.go 'homes.Of(e.Device) != g.Group' 'false' "${in[@]}" TestACloseMovesWithItsDevice
 mutant alerts-definition rules/silence.go 'cmp.Or(r.Defined, r.Changed)' 'math.MinInt64' "${in[@]}" TestASilenceOutlastsItsDefinition
 mutant alerts-intact rules/silence.go 'rule.Shift(from[device], 1)' 'math.MinInt64' "${in[@]}" TestASilenceOutlastsItsDefinition

@@ -69,12 +69,15 @@ type Holding struct {
 	Partial, Stale bool
 	// Until, if not zero, is when its episode ended for lack of a value, which leaves the alert open. It needs cluster.Version8.
 	Until int64
+	// IsOld says that it opened before that version, so Alertmanager knows it by the labels that release 0.7.0 gave it.
+	IsOld bool
 }
 
 // Ended is an alert that has closed, of which Alertmanager is still being told.
 type Ended struct {
 	Device string
 	Span   Span
+	IsOld  bool // as in its Holding
 }
 
 // Given is work for a device's group: what another had left to do when the device moved, or results that it should compare.
@@ -85,8 +88,8 @@ type Given struct {
 	Holding Holding
 	// Stored says that the spans are those of stored results, and so can wait. It needs cluster.Version8.
 	Stored bool
-	// Ended, unless it is empty, is the device's last alert, as in an Ended. It needs cluster.Version8.
-	Ended Span
+	// Ended is the device's last alert, if that has closed. It needs cluster.Version8.
+	Ended *Ended
 }
 
 // Step is a rule's part of a log entry. Its fields apply in order.

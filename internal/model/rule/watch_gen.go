@@ -63,13 +63,14 @@ func (z Advance) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ended) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Device)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendInt64(o, z.Span.From)
 	o = msgp.AppendInt64(o, z.Span.To)
+	o = msgp.AppendBool(o, z.IsOld)
 	return
 }
 
@@ -124,6 +125,14 @@ func (z *Ended) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -138,7 +147,7 @@ func (z *Ended) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ended) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Device) + 1 + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Device) + 1 + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -373,10 +382,15 @@ func (z *Given) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Stored)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendInt64(o, z.Ended.From)
-	o = msgp.AppendInt64(o, z.Ended.To)
+	if z.Ended == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Ended.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ended")
+			return
+		}
+	}
 	return
 }
 
@@ -481,35 +495,20 @@ func (z *Given) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Ended")
-			return
-		}
-		for zb0005 > 0 {
-			z.Ended.From, bts, err = msgp.ReadInt64Bytes(bts)
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Ended", "From")
 				return
 			}
-			if zb0005--; zb0005 == 0 {
-				break
+			z.Ended = nil
+		} else {
+			if z.Ended == nil {
+				z.Ended = new(Ended)
 			}
-			z.Ended.To, bts, err = msgp.ReadInt64Bytes(bts)
+			bts, err = z.Ended.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Ended", "To")
+				err = msgp.WrapError(err, "Ended")
 				return
-			}
-			if zb0005--; zb0005 == 0 {
-				break
-			}
-			for ; zb0005 > 0; zb0005-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -533,21 +532,27 @@ func (z *Given) Msgsize() (s int) {
 	for za0001 := range z.Names {
 		s += msgp.StringPrefixSize + len(z.Names[za0001])
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + z.Holding.Msgsize() + msgp.BoolSize + 1 + msgp.Int64Size + msgp.Int64Size
+	s += msgp.ArrayHeaderSize + (len(z.Spans) * (9 + msgp.Int64Size + msgp.Int64Size)) + z.Holding.Msgsize() + msgp.BoolSize
+	if z.Ended == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Ended.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Device)
 	o = msgp.AppendInt64(o, z.Since)
 	o = msgp.AppendBool(o, z.Open)
 	o = msgp.AppendBool(o, z.Partial)
 	o = msgp.AppendBool(o, z.Stale)
 	o = msgp.AppendInt64(o, z.Until)
+	o = msgp.AppendBool(o, z.IsOld)
 	return
 }
 
@@ -608,6 +613,14 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsOld, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsOld")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -622,7 +635,7 @@ func (z *Holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Holding) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Device) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Device) + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sim"
@@ -20,23 +20,6 @@ var (
 	oneGroupOnOne   = shape{nodes: 1, groups: 1, windows: 1}
 	oneGroupOnThree = shape{nodes: 3, groups: 1, windows: 1}
 )
-
-// brokenOnSomeSeed returns how a case broke its promise. A case that cannot be set up fails the test.
-func brokenOnSomeSeed(t *testing.T, size shape, run func(*rig) error) error {
-	var broken atomic.Pointer[error]
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
-		return simulateShape(seed, func(*sim.World) shape { return size }, func(r *rig) {
-			if err := run(r); err != nil {
-				r.Counts["broken"]++
-				broken.Store(&err)
-			}
-		})
-	})
-	if err := broken.Load(); err != nil {
-		return *err
-	}
-	return nil
-}
 
 func onTwoSeeds(t *testing.T, size shape, run func(*rig) error) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
@@ -316,5 +299,27 @@ func TestDevicesWhoseLabelsAreNotASCIIHaveAnAlertEach(t *testing.T) {
 			r.World.Failf("the open alerts are %+v", all.Open)
 		}
 		return told[0].hasOpen(2)()
+	})
+}
+
+func TestAnAlertKeepsItsLabelsThroughAnUpgrade(t *testing.T) {
+	t.Parallel()
+	onTwoSeeds(t, shape{nodes: 3, groups: 1, windows: 1, release: cluster.Version7}, func(r *rig) error {
+		told := r.useAlertmanagers(1)
+		heat := func(at int64, v float64) {
+			var b batch.Builder
+			b.AddColumn(series.NewDevice(map[string]string{series.MeasurementLabel: "plant", "wind-farm": "north"}), "a", []int64{at}, []float64{v}, 0)
+			r.Await(time.Minute, func() error { return r.writeBuilt(&b) })
+		}
+		heat(r.wall()-int64(time.Hour), 9)
+		r.applyRules(hotRule)
+		r.Await(time.Minute, told[0].hasOpen(1))
+		r.roll(r.Machines, cluster.NewestVersion)
+		r.requireVersion(cluster.NewestVersion)
+		r.Sleep(time.Minute)
+		r.Must(told[0].hasOpen(1)())
+		heat(r.wall(), 0)
+		r.Await(time.Minute, told[0].hasOpen(0))
+		return nil
 	})
 }

@@ -42,7 +42,7 @@ type watch struct {
 	due, horizon, reached int64
 	fresh, taken, backlog rule.Marks
 	holdings              map[string]rule.Holding
-	ended                 map[string]rule.Span
+	ended                 map[string]rule.Ended
 	given                 []rule.Given // replace it rather than change it
 	unchecked, restored   rule.Marks
 	leftOut               rule.Marks
@@ -61,7 +61,7 @@ func newWatch(stored *rule.Watch) *watch {
 	w := &watch{
 		spec: stored.Spec, round: stored.Round, due: stored.Due, horizon: stored.Horizon, reached: stored.Reached, given: stored.Given,
 		fresh: rule.MarksOf(stored.Fresh), taken: rule.MarksOf(stored.Taken), backlog: rule.MarksOf(stored.Backlog),
-		holdings: map[string]rule.Holding{}, ended: map[string]rule.Span{},
+		holdings: map[string]rule.Holding{}, ended: map[string]rule.Ended{},
 		unchecked: rule.MarksOf(stored.Unchecked), restored: rule.MarksOf(stored.Restored), leftOut: rule.MarksOf(stored.LeftOut),
 		wait: newWait(stored.Wait, stored.WaitVersion), failed: newFailures(stored.Failed, stored.LapsedBefore),
 		silences: rule.MarksOf(stored.Silences), recalled: stored.Recalled,
@@ -70,7 +70,7 @@ func newWatch(stored *rule.Watch) *watch {
 		w.holdings[h.Device] = h
 	}
 	for _, e := range stored.Ended {
-		w.ended[e.Device] = e.Span
+		w.ended[e.Device] = e
 	}
 	for _, conditions := range w.spec.Reads {
 		ofLabels := slices.DeleteFunc(slices.Clone(conditions), func(c selector.Condition) bool { return c.Label == series.NameLabel })
@@ -99,7 +99,7 @@ func (w *watch) listHoldings() (list []rule.Holding) {
 
 func (w *watch) listEnded() (list []rule.Ended) {
 	for _, device := range slices.Sorted(maps.Keys(w.ended)) {
-		list = append(list, rule.Ended{Device: device, Span: w.ended[device]})
+		list = append(list, w.ended[device])
 	}
 	return list
 }
@@ -222,7 +222,7 @@ func (e *Evaluate) apply(s *State, _ []byte) *Result {
 			continue
 		}
 		for _, sent := range step.Sent {
-			if w.ended[sent.Device] == sent.Span {
+			if w.ended[sent.Device].Span == sent.Span {
 				delete(w.ended, sent.Device)
 			}
 		}
@@ -259,7 +259,7 @@ func (w *watch) report(r *rule.Report) {
 		w.backlog.Add(m.Device, m.Span)
 	}
 	for _, e := range r.Ended {
-		w.ended[e.Device] = e.Span
+		w.ended[e.Device] = e
 	}
 	for _, m := range r.Regained {
 		w.leftOut.Remove(m.Device, m.Span)

@@ -11,14 +11,28 @@ import (
 // inheritAlerts is for a rule that begins anew. If it has become one of statistics, it takes all alerts over to close them.
 func (w *watch) inheritAlerts(former *watch) {
 	w.recalled = former.recalled || !former.spec.IsCurrent()
-	if w.spec.Every == 0 {
+	if w.spec.Every > 0 {
+		w.holdings, w.ended = former.holdings, former.ended
+		for _, g := range former.given {
+			if g.Holding.Open && !w.holdings[g.Device].Open {
+				w.holdings[g.Device] = g.Holding
+			}
+		}
+	}
+	if former.spec.IsCurrent() {
 		return
 	}
-	w.holdings, w.ended = former.holdings, former.ended
-	for _, g := range former.given {
-		if g.Holding.Open && !w.holdings[g.Device].Open {
-			w.holdings[g.Device] = g.Holding
-		}
+	for device, h := range w.holdings {
+		h.IsOld = h.Open
+		w.holdings[device] = h
+	}
+	for device, e := range w.ended {
+		e.IsOld = true
+		w.ended[device] = e
+	}
+	w.given = slices.Clone(w.given)
+	for i, g := range w.given {
+		w.given[i].Holding.IsOld = g.Holding.Open
 	}
 }
 

@@ -98,8 +98,8 @@ func (e *HandOver) apply(s *State, _ []byte) *Result {
 			marks.Add(g.Device, span.Meet(rule.Span{From: math.MinInt64, To: w.horizon}))
 			w.reached = max(w.reached, span.To)
 		}
-		if _, has := w.ended[g.Device]; !has && g.Ended != (rule.Span{}) && !w.holdings[g.Device].Open {
-			w.ended[g.Device] = g.Ended
+		if _, has := w.ended[g.Device]; !has && g.Ended != nil && !w.holdings[g.Device].Open {
+			w.ended[g.Device] = *g.Ended
 		}
 		if g.Holding.Open && !w.holdings[g.Device].Open {
 			w.holdings[g.Device] = g.Holding
