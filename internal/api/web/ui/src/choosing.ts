@@ -1,7 +1,7 @@
 // What becomes of a view when a variable is added, set or removed.
 import { fetchLabels, fetchValues, mayPass } from "./api";
 import { suggestNames } from "./discover";
-import { bind, chosen, fill, loosen, namedValue, type Variables, withSelectors } from "./variables";
+import { bind, chosen, fill, loosen, matchersOnLabels, namedValue, type Variables, withSelectors } from "./variables";
 import type { View } from "./view";
 import { allWith } from "./words";
 
@@ -9,7 +9,19 @@ const { signal } = new AbortController();
 
 /** Makes a panel's text follow variables. A selector that cannot be looked up stays, and its panel says why. */
 export function bindToLabels(text: string, labels: string[], board?: string): Promise<string> {
-  return bind(text, labels, (selector) => fetchLabels([selector], signal, "all").catch(unlessPassing), board);
+  return bind(text, labels, (selector) => labelsToFollow(selector, labels).catch(unlessPassing), board);
+}
+
+/** Leaves out the labels that a selector's own matchers settle, as a mast does its site. Under any other value it would match nothing. */
+async function labelsToFollow(text: string, labels: string[]): Promise<string[]> {
+  const present = (await fetchLabels([text], signal, "all")).filter((label) => labels.includes(label));
+  const name = /^[\w:]+/.exec(text)?.[0];
+  if (!name || matchersOnLabels(text).length === 0) return present;
+  const count = async (label: string, within: string) =>
+    (await fetchValues(label, [within], 2, signal, "all")).values.length;
+  const follows = async (label: string) => (await count(label, text)) > 1 || (await count(label, name)) < 2;
+  const verdicts = await Promise.all(present.map(follows));
+  return present.filter((_, i) => verdicts[i]);
 }
 
 function unlessPassing(error: unknown): string[] {

@@ -59,24 +59,34 @@ export class Colors {
 
 /** People read a meaning into these colours, so only states that have it get them. */
 const TELLING: [RegExp, string][] = [
-  [/^(|0|none|off|false|no alarms?)$/i, "#8490a540"],
+  [/^(|0|none|off|false|no alarms?|no alert)$/i, "#8490a540"],
   [/^(1|run|running|producing|on|true|ok|good|normal)$/i, "#5cc49a"],
-  [/^(fault|faulted|error|failed|alarm|trip|tripped|bad)$/i, "#dc2626"],
+  [/^(fault|faulted|error|failed|alarm|alert|trip|tripped|bad)$/i, "#dc2626"],
   [/^(idle|standby|ready|waiting)$/i, "#8490a5"],
 ];
 const NEUTRAL = ["#2563eb", "#f97316", "#8b5cf6", "#eab308", "#22c3e6", "#d946ef", "#92400e", "#155e75"];
 
-/** The colours of one panel's states. No two share one, and a state has the same in all panels unless it is taken. */
+/** By state, for as long as the page is open. No two have the same. */
+const neutral = new Map<string, string>();
+
+function neutralOf(state: string): string {
+  if (!neutral.has(state)) {
+    const first = Number.parseInt(tagOf(state), 36) % NEUTRAL.length;
+    const taken = new Set(neutral.values());
+    const free = [...NEUTRAL.slice(first), ...NEUTRAL].find((color) => !taken.has(color));
+    neutral.set(state, free ?? colorOf(PALETTE.length + neutral.size));
+  }
+  return neutral.get(state)!;
+}
+
+/** The colours of one panel's states. No two share one, and a state has the same in all panels, unless another of its meaning came first. */
 export class StateColors {
   private readonly own = new Map([[UNKNOWN, "#a0a8b8"]]);
 
   of(state: string): string {
     if (!this.own.has(state)) {
-      const first = Number.parseInt(tagOf(state), 36) % NEUTRAL.length;
-      const telling = TELLING.filter(([words]) => words.test(state)).map(([, color]) => color);
-      const taken = new Set(this.own.values());
-      const free = [...telling, ...NEUTRAL.slice(first), ...NEUTRAL].find((color) => !taken.has(color));
-      this.own.set(state, free ?? colorOf(PALETTE.length + this.own.size));
+      const telling = TELLING.find(([words]) => words.test(state))?.[1];
+      this.own.set(state, telling && ![...this.own.values()].includes(telling) ? telling : neutralOf(state));
     }
     return this.own.get(state)!;
   }

@@ -67,7 +67,7 @@ export class Dashboard {
 
   private readonly tree = new Tree((place) => this.choose((view) => goTo(view, place)));
   private readonly alerts = new Alerts(
-    (settingsFor) => this.choose(settingsFor),
+    (settingsFor) => this.choose(settingsFor, () => this.panels[0]?.root.scrollIntoView({ block: "nearest" })),
     () => this.view.tz,
   );
   private readonly pickers = new Pickers((label, value) =>
@@ -184,15 +184,17 @@ export class Dashboard {
   }
 
   /** Makes a change that needs look-ups, unless the user has gone on to another view meanwhile. */
-  private choose(settingsFor: (view: View) => Promise<Partial<View>>): void {
+  private choose(settingsFor: (view: View) => Promise<Partial<View>>, then?: () => void): void {
     this.choosing = this.choosing.then(async () => {
       const { view } = this;
       try {
         const settings = await settingsFor(view);
-        if (view === this.view) this.change(settings);
+        if (view !== this.view) return;
+        this.change(settings);
+        then?.();
       } catch (error) {
         this.pickers.show(this.view.variables);
-        this.failed(error, () => this.choose(settingsFor));
+        this.failed(error, () => this.choose(settingsFor, then));
       }
     });
   }

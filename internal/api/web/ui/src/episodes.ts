@@ -2,12 +2,23 @@
 import { fetchHeldSeries } from "./api";
 import { exactMatchers } from "./discover";
 import { labelMatchers, matcher, type Series, selector, selectorOf } from "./series";
-import { matchersOnLabels } from "./variables";
+import { matchersOnLabels, namedValue } from "./variables";
 import { allWith, NAME } from "./words";
 
 const [MEASUREMENT, SOURCE, ALERTS] = ["_measurement", "_source_measurement", "_alerts"];
 
 export const isEpisodes = ({ labels }: Series) => labels.get(MEASUREMENT) === ALERTS;
+
+/** The labels of a series' device. For episodes, that is the one which they are about. */
+export function deviceOf(series: Series): Series["labels"] {
+  if (!isEpisodes(series)) return series.labels;
+  const others = [...series.labels].filter(([label]) => label !== MEASUREMENT && label !== SOURCE);
+  const source = series.labels.get(SOURCE);
+  return new Map(source ? [[MEASUREMENT, source], ...others] : others);
+}
+
+/** Whether a selector spells out their measurement. */
+export const isOfEpisodes = (text: string) => namedValue(text, MEASUREMENT) === ALERTS;
 
 /** A selector of one rule's episodes on one device alone. It also rules out like devices that have none yet. */
 export async function exactEpisodes(rule: string, device: Series, signal: AbortSignal): Promise<string> {

@@ -135,7 +135,9 @@ export async function misspelt(text: string, options: Options, signal: AbortSign
   if (!options.formula && !options.against) return undefined;
   const { values, truncated } = await fetchFields(text, "all", signal);
   if (truncated || values.length === 0) return undefined;
-  const why = (name: string) => `None of these devices has a field ${name}. Check the spelling.`;
+  const advice = (name: string) =>
+    name.startsWith('"') ? `Text goes in single quotes: '${unquoted(name)}'.` : "Check the spelling.";
+  const why = (name: string) => `None of these devices has a field ${name}. ${advice(name)}`;
   const known = new Set([...values, ...bindingsOf(options).keys()]);
   for (const option of ["formula", "where"] as const) {
     for (const { 1: name, index, input } of options[option]?.matchAll(TERM) ?? []) {

@@ -1,4 +1,5 @@
 // The list of saved boards, to search, open and delete them.
+import { mayPass, RETRY_SECONDS } from "./api";
 import { button, element } from "./dom";
 import { plainly } from "./explain";
 import { type Board, deleteBoard, isNamed, lastChange, listBoards } from "./saved";
@@ -26,7 +27,10 @@ export function openLibrary(deleted: () => void): void {
     running.abort();
     running = new AbortController();
     const { signal } = running;
-    const rows = await listBoards(search.value, signal).then(rowsOf, (error) => [element("li", {}, plainly(error))]);
+    const rows = await listBoards(search.value, signal).then(rowsOf, (error) => {
+      if (mayPass(error)) setTimeout(() => !signal.aborted && list.isConnected && run(), RETRY_SECONDS * 1000);
+      return [element("li", {}, plainly(error))];
+    });
     if (!signal.aborted) list.replaceChildren(...rows);
     return !signal.aborted;
   }

@@ -7,6 +7,7 @@ import { checkItems, fetchFields, located, Mistake, misspelt } from "./formulas"
 import { givenHolds } from "./holds";
 import { selector, splitSelectors } from "./series";
 import { field, group, Sheet } from "./sheet";
+import { NEEDS_TIME } from "./surroundings";
 import { fill, filledOptions, matchersOnLabels, type Variables } from "./variables";
 import { OPTIONS, type Options, type PanelView } from "./view";
 
@@ -32,7 +33,7 @@ async function check(text: string, options: Options): Promise<void> {
   for (const option of ["states", "band"] as const) {
     const typed = options[option];
     if (!typed) continue;
-    if (options.against) throw new Mistake(option, typed, "This needs time along the bottom. Clear it, or Against.");
+    if (options.against) throw new Mistake(option, typed, NEEDS_TIME);
     await fetchSeries(splitSelectors(typed), 1, signal).catch((error) => {
       throw isBadRequest(error) ? new Mistake(option, typed, plainly(error)) : error;
     });

@@ -35,10 +35,11 @@ export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, pen
   const heightOf = (value: number) => (1 - (trace.scale ?? frame.scale).position(value)) * height;
   context.beginPath();
   const level = new Path2D();
-  // A line runs on towards a point beyond the edge. Where that would be steep it stays level, as the range has no such spike.
+  // A line runs on towards a point beyond the edge. Where that would be steep or out of sight, it stays level.
   const runOn = (i: number, edge: number, value: number) => {
     const [x, y] = [timePosition(trace.t[i]!, frame.range) * width, heightOf(trace.v[i]!)];
-    const gentle = Math.abs(heightOf(value) - y) / height <= (STEEP * Math.abs(edge - x)) / width;
+    const inSight = heightOf(value) >= 0 && heightOf(value) <= height;
+    const gentle = inSight && Math.abs(heightOf(value) - y) / height <= (STEEP * Math.abs(edge - x)) / width;
     const path = gentle ? context : level;
     path.moveTo(edge, gentle ? heightOf(value) : y);
     path.lineTo(x, y);

@@ -49,8 +49,12 @@ export class Pickers {
     };
     input.onblur = () => Object.assign(input, { value: current(), placeholder: "Any" });
     cancelOnEscape(input, () => "");
-    input.oninput = () => suggest(input.value);
-    input.onchange = () => input.value && this.choose(label, input.value);
+    input.oninput = () => suggest(input.value.trim());
+    input.onchange = () => {
+      // Phones add a space to a word. A value that has one of its own is among the suggestions.
+      const value = [...list.options].some(({ value }) => value === input.value) ? input.value : input.value.trim();
+      if (value) this.choose(label, value);
+    };
     const all = element("button", { type: "button", ariaLabel: `Any ${label}` }, "Any");
     all.onclick = () => this.choose(label, "");
     this.inputs.set(label, input);

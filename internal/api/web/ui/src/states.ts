@@ -2,6 +2,7 @@
 import { type Answer, fetchHeldSeries, fetchTable, refusedAs } from "./api";
 import { dateOf, now } from "./clock";
 import { formatValue } from "./csv";
+import { isEpisodes } from "./episodes";
 import { type Series, selectorOf } from "./series";
 import { timePosition } from "./ticks";
 import { clamp, floorTo, type Range } from "./time";
@@ -32,6 +33,11 @@ export function stateOf(value: string | number): string {
   if (typeof value === "number") return formatValue(value);
   const misleads = !Number.isNaN(Number(value)) || value.startsWith('"') || value === UNKNOWN;
   return misleads ? JSON.stringify(value) : value;
+}
+
+/** The values of an alert's episodes are given in words. */
+function stateIn(series: Series, value: string | number): string {
+  return isEpisodes(series) && (value === 0 || value === 1) ? ["no alert", "alert"][value]! : stateOf(value);
 }
 
 /** Reads the states at a chart's snapshot. holdOf gives the hold to ask for. */
@@ -85,7 +91,7 @@ async function fetchSpans(request: object, answer: Answer, signal: AbortSignal):
       // The last state holds to the end of any range, but nobody knows that it will. A point from the future is an instant.
       const known = start >= present && start > asked.start ? start + 1n : present;
       const end = i === v.length - 1 && known < until ? known : until;
-      return start < end ? [{ start, end, held: end - start, state: stateOf(value) }] : [];
+      return start < end ? [{ start, end, held: end - start, state: stateIn({ name, labels }, value) }] : [];
     });
     return { name, labels, spans };
   });
@@ -99,7 +105,12 @@ async function fetchWindows(request: object, answer: Answer, signal: AbortSignal
   const { rows } = await fetchTable<Row>("states", { ...request, ...past, every: `${every}ns` }, signal);
   return rows.map(({ name, labels, t, duration, v }) => {
     const endOf = (start: bigint) => clamp(floorTo(start, every) + every, past);
-    const spans = t.map((start, i) => ({ start, end: endOf(start), held: duration[i]!, state: stateOf(v[i]!) }));
+    const spans = t.map((start, i) => ({
+      start,
+      end: endOf(start),
+      held: duration[i]!,
+      state: stateIn({ name, labels }, v[i]!),
+    }));
     return { name, labels, spans };
   });
 }

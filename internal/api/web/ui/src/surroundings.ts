@@ -2,7 +2,7 @@
 import { type Answer, fetchHeldSeries, fetchSeries } from "./api";
 import { type Band, fetchBand } from "./band";
 import { type Edges, fetchEdges } from "./edges";
-import { isEpisodes } from "./episodes";
+import { isEpisodes, isOfEpisodes } from "./episodes";
 import type { StoredFields } from "./fields";
 import { type Hold, stated, timelineHold } from "./holds";
 import { fetchLevels, type Levels } from "./levels";
@@ -32,6 +32,8 @@ export interface Surroundings {
 
 const NO_PACES = "Lines may break where there is no outage, as the sensors' pace could not be read.";
 const NO_LEVELS = "Lines may slope where a value held, as the holds could not be read.";
+const IDLE_HOLD = "It is for formulas and timelines, and for a line of few points that it names, as in setpoint = 1h.";
+export const NEEDS_TIME = "This needs time along the bottom. Clear it, or Against.";
 const NO_STOPS = "Points are not joined, as the times at which the formula holds could not be read.";
 
 export async function fetchSurroundings(
@@ -43,8 +45,12 @@ export async function fetchSurroundings(
   signal: AbortSignal,
 ): Promise<Surroundings> {
   const lacks: Surroundings["lacks"] = [];
-  if (answer.bins) return { edges: new Map(), lacks };
   const without = (what: string) => (error: unknown) => void lacks.push({ what, error });
+  if (answer.bins) {
+    if (options.band) without("No band.")(NEEDS_TIME);
+    if (options.states) without("No states.")(NEEDS_TIME);
+    return { edges: new Map(), lacks };
+  }
   const joinNone = (error: unknown): HoldsOn => {
     without(NO_STOPS)(error);
     return () => false;
@@ -57,8 +63,15 @@ export async function fetchSurroundings(
     timelinesFor(answer, text, options, fields, signal).catch(without("No states.")),
     options.band ? bandFor(answer, options.band, options, fields, signal).catch(without("No band.")) : undefined,
   ]);
-  if (options.states && states?.timelines.length === 0)
+  if (states && splitSelectors(options.states ?? "").some(isOfEpisodes) && !states.timelines.some(isEpisodes)) {
+    without("No episodes.")("None is stored up to then, or your token may not read the measurement _alerts.");
+  } else if (options.states && states?.timelines.length === 0) {
     without("No states.")(`Nothing that ${options.states} matches has a known state then.`);
+  }
+  const holds = [answer.holds, held?.levelHolds, states?.timelineHolds].flatMap((some) => some ?? []);
+  if (options.hold && lacks.length === 0 && answer.lines.length > 0 && !holds.some(({ given }) => given)) {
+    without("Hold does nothing here.")(IDLE_HOLD);
+  }
   return { edges, paces, holdsOn, ...held, ...states, ...fleet, lacks };
 }
 

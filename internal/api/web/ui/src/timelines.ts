@@ -1,6 +1,7 @@
 // The timelines under a chart: a lane for each series, a line that reads out one span, and a key of the states.
 import { StateColors } from "./colors";
 import { button, element } from "./dom";
+import { deviceOf, isEpisodes } from "./episodes";
 import { Roving } from "./roving";
 import { naturally, type Series, selectorOf, shortNames } from "./series";
 import { columnsOf, type Span, stackOf, type Timeline, totalsOf, UNKNOWN } from "./states";
@@ -30,10 +31,10 @@ interface Place {
 
 /** What tells each timeline from the others, and its device from those of the chart's lines. */
 function titlesOf(timelines: Timeline[], lines: Series[]): string[] {
-  const all = [...timelines, ...lines].map(({ labels }) => ({ name: "", labels }));
+  const all = [...timelines, ...lines].map((one) => ({ name: "", labels: deviceOf(one) }));
   const devices = [...new Map(all.map((device) => [selectorOf(device), device]))];
   const names = shortNames(devices.map(([, device]) => device));
-  const named = timelines.some(({ name }) => name !== timelines[0]!.name);
+  const named = timelines.some((one) => one.name !== timelines[0]!.name || isEpisodes(one));
   return timelines.map(({ name }, i) => {
     const device = devices.length > 1 && names[devices.findIndex(([key]) => key === selectorOf(all[i]!))];
     return [named && name, device].filter(Boolean).join(" · ") || name;

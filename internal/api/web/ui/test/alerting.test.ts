@@ -164,14 +164,35 @@ pageTest("a click shows just that alert's episodes, and asks for no hold of thei
   assert.ok(await page.getByRole("button", { name: "Set a hold" }).isHidden());
 });
 
+pageTest("an alert's panel comes into sight, with its rule's name and in the colour of a fault", async (page) => {
+  const board = repeat(12, (i) => `panel=heat&name=P${i}`).join("&");
+  await openAlerts(page, "one", `${cluster.url}/#${board}&from=now-1h&cols=1`);
+  await page.locator(".panel").last().scrollIntoViewIfNeeded();
+  await page.getByRole("button", { name: "warm one · Only7" }).click();
+  await settled(page, 13);
+  const { y } = (await page.locator(".panel").first().boundingBox())!;
+  assert.ok(y >= 0 && y < 400, `it is at ${y}`);
+  assert.equal(await page.locator(".lane > span").innerText(), "warm");
+  const entry = page.locator(".states button", { hasText: /^alert/ });
+  assert.equal(await entry.evaluate((one) => one.style.getPropertyValue("--series")), "#dc2626");
+});
+
+pageTest("a token that may not read episodes is told so", async (page) => {
+  const read = ['{_measurement="m",site="one"}'];
+  tokens.narrow = (await call("POST", "admin/tokens", { name: "narrow", read })).token;
+  await openAlerts(page, "narrow");
+  await page.getByRole("button", { name: "warm one · Only7" }).click();
+  await shows(page, ".warning", /No episodes.*may not read/);
+});
+
 pageTest("episodes are not cut by the hold of a field of their name, or of the panel", async (page) => {
   await openAlerts(page, "named");
   await page.getByRole("button", { name: "oil named · N1" }).click();
-  await shows(page, ".states li", /^1\s*1\dm/);
+  await shows(page, ".states li", /^alert\s*1\dm/);
   await page.goto(`${page.url().replace("&states=", "&hold=10s&states=")}&title=Held`);
   await shows(page, "#board-title", "Held");
   await settled(page);
-  await shows(page, ".states li", /^1\s*1\dm/);
+  await shows(page, ".states li", /^alert\s*1\dm/);
 });
 
 pageTest("a formula asks for no hold of episodes", async (page) => {

@@ -53,6 +53,17 @@ test("no two states of a panel share a colour", () => {
   assert.equal(new Set(states.map((state) => colors.of(state))).size, states.length);
 });
 
+test("a state has one colour in all panels, which no other has", () => {
+  const states = Array.from({ length: 12 }, (_, i) => `MODE ${i}`);
+  const [first, second] = [new StateColors(), new StateColors()];
+  const colors = states.map((state) => first.of(state));
+  assert.deepEqual(
+    states.toReversed().map((state) => second.of(state)),
+    colors.toReversed(),
+  );
+  assert.ok(!colors.includes(new StateColors().of("ANOTHER")));
+});
+
 test("a length goes down to its seconds, or has two units", () => {
   const lengths = [1n, 1001n, SECOND, HOUR + SECOND, 49n * HOUR + SECOND];
   assert.deepEqual(lengths.map(formatLength), ["1ns", "1us 1ns", "1s", "1h 1s", "2d 1h 1s"]);
