@@ -2,7 +2,7 @@
 
 State: fixed
 
-Covers: shorter_retention_frees_no_full_disk
+Covers: shorter_retention_frees_no_full_disk, later_span_blocks_the_freeing_cut
 
 **Found by** a tester of 0.7.0, a model.
 
@@ -13,5 +13,6 @@ Covers: shorter_retention_frees_no_full_disk
 A second cause lay behind it. A merge that waited for space kept the spans beside it from being planned, and two of them all others.
 
 **Fix.** A cut of series whose retention has reached their first window is a purge. It is rationed like any other, stops at the same line on the disk, and takes as few slices as it can. A job that has no space is dropped, and planned again once there is some.
+A tester of that fix found the same wait inside one widest span: a survey gave only its first job, which could be the cut of a later span that frees nothing. It now gives a job that frees space first.
 
-**Test.** `TestAShorterRetentionFreesAFullDisk`, with a merge waiting beside the span. The mutants `span-frees-nothing` and `span-waits-for-space` undo one half each.
+**Tests.** `TestFullDisksGetEveryCutThatFreesSpace` has seeded rules. `TestAShorterRetentionFreesAFullDisk`, with a merge waiting beside the span. The mutants `span-frees-nothing` and `span-waits-for-space` undo one half each.

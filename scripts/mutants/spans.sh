@@ -16,4 +16,5 @@ mutant span-never-spread storage/upkeep/span_rule.go 'if len(job.lengths) == 0 {
 		for series' 'if false {
 		for series' ./internal/storage/upkeep -run NoNodeKeepsAWholeSeries
 mutant span-frees-nothing storage/upkeep/span_rule.go 'job.frees || s.expires(series, p.first)' 'false' ./internal/storage/home -run AShorterRetentionFreesAFullDisk
-mutant span-waits-for-space storage/upkeep/spans.go 'w.starved = !s.hasSpace(&w.window); w.starved' 'false' ./internal/storage/home -run AShorterRetentionFreesAFullDisk
+mutant span-waits-for-space storage/upkeep/spans.go 'w.starved = !s.hasSpace(w.id); w.starved' 'false' ./internal/storage/home -run AShorterRetentionFreesAFullDisk
+mutant span-first-job storage/upkeep/span_rule.go '(job.frees || job.urgent && s.hasSpace(span))' 'true' ./internal/storage/upkeep -run FullDisksGetEveryCut

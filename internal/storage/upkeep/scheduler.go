@@ -121,7 +121,7 @@ func (s *Scheduler) laneFor(w *window, t *task) *lane {
 	}
 	prompt, unhurried := s.lanes[:1], s.lanes[1:4]
 	if t.readsStore() {
-		if !s.hasSpace(w) { // its files take space until they are offloaded too
+		if !s.hasSpace(w.id) { // its files take space until they are offloaded too
 			return nil
 		}
 		prompt, unhurried = s.lanes[4:], s.lanes[4:]
@@ -141,16 +141,16 @@ func (s *Scheduler) laneFor(w *window, t *task) *lane {
 	case purge:
 		return s.free(prompt)
 	case finish:
-		if !s.hasSpace(w) {
+		if !s.hasSpace(w.id) {
 			return nil
 		}
 	}
 	return s.free(unhurried)
 }
 
-// hasSpace reports whether a window's holders can take files that free nothing.
-func (s *Scheduler) hasSpace(w *window) bool {
-	return s.Space.Check(s.Layout().Holders.Of(s.group, w.id.Pivot()), space.Tight) == nil
+// hasSpace reports whether a span's holders can take files that free nothing.
+func (s *Scheduler) hasSpace(span cluster.Span) bool {
+	return s.Space.Check(s.Layout().Holders.Of(s.group, span.Pivot()), space.Tight) == nil
 }
 
 // paced reports whether a task takes the node's turns to rewrite. One delete can touch every file, and so can an upgrade.

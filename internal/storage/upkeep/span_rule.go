@@ -147,28 +147,36 @@ type survey struct {
 	beside func() []spanned
 	// beyond yields those of each other widest span, the nearest first.
 	beyond iter.Seq[[]spanned]
+	// hasSpace reports whether a span's holders can take files that free nothing.
+	hasSpace func(cluster.Span) bool
 	// confined notes that a series stays out of a span only because it has too few points beside it.
 	confined bool
 }
 
 // next returns nil if all series lie where they should.
 //
-// It takes the widest span whose job is small enough and mostly moves points. So a load of sparse history is rewritten once,
+// A job that frees space comes before any that needs some, but for an urgent one that has it. Of the others
+// it takes the widest span whose job is small enough and mostly moves points. So a load of sparse history is rewritten once,
 // but dense series first leave the slices that they share with sparse ones, four windows at a time.
 func (s *survey) next() *respan {
-	var best, fallback *respan
+	var leaving, best, fallback *respan
 	for span := range wideSpansIn(s.span) {
 		within := slices.DeleteFunc(slices.Clone(s.slices), func(f spanned) bool {
 			return !span.Has(f.Window) || f.Span().Length > span.Length
 		})
-		if own, narrower := divide(span, within); len(own) == 0 && (best != nil || len(narrower) == 0 || !s.ripe(span)) {
+		if own, narrower := divide(span, within); len(own) == 0 && (cmp.Or(leaving, best) != nil || len(narrower) == 0 || !s.ripe(span)) {
 			continue
 		}
 		present := s.presenceIn(span, within)
-		if job := cmp.Or(s.strays(span, within, present), s.leavers(span, within, present)); job != nil {
-			return job
+		for _, job := range []*respan{s.strays(span, within, present), s.leavers(span, within, present)} {
+			if job != nil && (job.frees || job.urgent && s.hasSpace(span)) {
+				return job
+			}
+			if leaving == nil || job != nil && job.urgent && !leaving.urgent {
+				leaving = job
+			}
 		}
-		if best != nil {
+		if cmp.Or(leaving, best) != nil {
 			continue
 		}
 		if job := s.joiners(span, within, present); job != nil && s.pays(job) {
@@ -177,7 +185,7 @@ func (s *survey) next() *respan {
 			fallback = job
 		}
 	}
-	return cmp.Or(best, fallback)
+	return cmp.Or(leaving, best, fallback)
 }
 
 // wideSpansIn yields a span and its parts of several windows: the widest first, and of those the latest.
@@ -244,6 +252,9 @@ func (s *survey) leavers(span cluster.Span, within []spanned, present map[uint32
 			leave(series)
 			job.urgent, job.frees = job.urgent || p.stray, job.frees || s.expires(series, p.first)
 		}
+	}
+	if job.frees {
+		maps.DeleteFunc(job.lengths, func(series uint32, _ int64) bool { return !s.expires(series, present[series].first) })
 	}
 	if len(own) == 0 || !job.urgent && slices.ContainsFunc(own, s.busy) {
 		return nil

@@ -26,6 +26,7 @@ type shelf struct {
 	files      []*file
 	index      uint64
 	rewritten  int64 // points
+	full       bool  // only jobs that free space can run
 }
 
 func newShelf(t *testing.T, nodes int, now int64) *shelf {
@@ -106,6 +107,7 @@ func (s *shelf) step(window int64) bool {
 	sv := survey{spanRule: &s.rule, span: span, slices: s.within(span.First, span.Last()), beside: func() []spanned {
 		return slices.Concat(s.within(span.First-span.Length, span.First-1), s.within(span.Last()+1, span.Last()+span.Length))
 	}}
+	sv.hasSpace = func(cluster.Span) bool { return !s.full }
 	sv.beyond = slices.Values([][]spanned{s.within(math.MinInt64, span.First-span.Length-1), s.within(span.Last()+span.Length+1, math.MaxInt64)})
 	var files []*file
 	for _, f := range sv.slices {
@@ -119,7 +121,7 @@ func (s *shelf) step(window int64) bool {
 		return false
 	}
 	job := sv.next()
-	if job == nil {
+	if job == nil || s.full && !job.frees {
 		return false
 	}
 	s.index++
@@ -287,6 +289,30 @@ func TestASeriesLeavesASpanThatItHasOutgrown(t *testing.T) {
 	for series, want := range []int{3, 2 + 16, 12} {
 		if got := s.spansOf(uint32(series)); len(got) != want {
 			t.Errorf("series %d lies in %v, want %d spans", series, got, want)
+		}
+	}
+}
+
+// Other jobs wait for space: series that must leave later spans, and points that were sealed apart.
+func TestFullDisksGetEveryCutThatFreesSpace(t *testing.T) {
+	for seed := range uint64(100) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		s := newShelf(t, []int{1, 4, 6}[seed%3], 200+rng.Int64N(64))
+		s.load(slices.Repeat([]life{{0, s.rule.now, 1}}, 3), 0)
+		s.settle()
+		late := s.rule.now - 30 - rng.Int64N(100)
+		s.load([]life{{late, late, 1}}, 1)
+		s.full = true
+		for series := range uint32(3) {
+			s.keeps[series] = rng.Int64N(250) * testSliceNanos
+		}
+		s.settle()
+		for _, f := range s.files {
+			for series, times := range s.times[f] {
+				if span := f.Span(); span.Length > 1 && s.rule.outlasts(span, s.keeps[series]) && s.rule.expires(series, times[0]/testSliceNanos) {
+					t.Fatalf("seed %d: series %d keeps %d windows, and has expired points in %v", seed, series, s.keeps[series]/testSliceNanos, span)
+				}
+			}
 		}
 	}
 }

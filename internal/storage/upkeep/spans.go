@@ -159,7 +159,7 @@ func (s *Scheduler) observeSpans() {
 	}
 	for _, w := range sp.all { // a job that waits for space must not keep others from being planned, as they may free some
 		if w.starved || len(w.waiting) > 0 && w.waiting[0].kind == finish {
-			if w.starved = !s.hasSpace(&w.window); w.starved {
+			if w.starved = !s.hasSpace(w.id); w.starved {
 				w.waiting = nil
 			}
 		}
@@ -369,6 +369,7 @@ func (s *Scheduler) survey(w *widest) error {
 		}
 		return withRuns(beside)
 	}}
+	sv.hasSpace = s.hasSpace
 	sv.beyond = func(yield func([]spanned) bool) {
 		for _, other := range s.spans.beyond(w) {
 			far := s.state.SlicesWithin(other.span)
