@@ -12,4 +12,4 @@ In the simulation, six nodes of 18 are full, and 197 of 511 boards are refused w
 **Fix.** In part. [Stripes](../stripes.md) put a farm's finished slices on ten nodes of three cells. On 18 the large target's burst no longer queued, but [formulas were refused](stripes_part_a_devices_fields.md).
 The last day or two of a live series still lie in the cell, and so do sparse series until they merge into spans of 16 windows. [Helpers](../helpers.md) and [excerpts](../excerpts.md) could have spread those, and both lost at full size.
 
-**Tests.** `TestABurstOnOneFarmsHistoryIsSharedByThreeCells` has what is fixed. `TestABurstOnOneFarmIsNotRefusedWhileMostNodesIdle` has sparse series that were just sealed, and is expected to fail. It counts refusals and idle nodes in the simulation.
+**Tests.** `TestABurstOnOneFarmsHistoryIsSharedByThreeCells` has what is fixed, and then a burst that 18 nodes could take, which is expected to fail. `TestABurstOnOneFarmIsNotRefusedWhileMostNodesIdle` has sparse series that were just sealed, and is expected to fail. It counts refusals and idle nodes in the simulation.

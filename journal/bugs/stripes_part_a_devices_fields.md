@@ -28,4 +28,4 @@ The tester then found that the third copy of a fast field still took tasks, and 
 | Busiest node over the mean | 3.3 | 1.2 | 2.2 to 2.4 |
 | Copies that move at the rise to version 8 | None | Two thirds | Two ninths |
 
-**Tests.** `TestTwoNodesHaveAllOfASpanDuringABackfill`, and `checkStripes` for each layout, with lost nodes and exceptions. `TestABurstOnOneFarmsHistoryIsSharedByThreeCells` now offers 85 boards a second, and not 110.
+**Tests.** `TestTwoNodesHaveAllOfASpanDuringABackfill`, and `checkStripes` for each layout, with lost nodes and exceptions. `TestABurstOnOneFarmsHistoryIsSharedByThreeCells` now requires 85 boards a second, and keeps its 110 as an [expected failure](farm_burst_queues_in_its_cell.md).

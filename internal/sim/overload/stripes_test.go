@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/replication/placement"
@@ -99,15 +100,17 @@ func (r *rig) burstOn(farm, windows int, rate float64) (boards *stream, busiest 
 // The farm's cell answers about 55 such boards a second, with 3.3 times the mean on its busiest node. Ten nodes answer 95.
 func TestABurstOnOneFarmsHistoryIsSharedByThreeCells(t *testing.T) {
 	t.Parallel()
-	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+	burst := func(seed uint64, rate, mostOverMean float64) sim.Result {
 		return simulateDenseFarms(seed, cluster.NewestVersion, func(r *rig, farm int) {
 			r.burstOn(farm, denseWindows, 50) // a slice's first charts cost more, and would fill those nodes
-			boards, busiest := r.burstOn(farm, denseWindows, 85)
-			if len(boards.refused) > 0 || busiest > 2.5 {
+			boards, busiest := r.burstOn(farm, denseWindows, rate)
+			if len(boards.refused) > 0 || busiest > mostOverMean {
 				r.World.Failf("%d boards were refused, and a node had %.2f times the mean of the work", len(boards.refused), busiest)
 			}
 		})
-	})
+	}
+	sim.Seeds(t, 2, func(seed uint64) sim.Result { return burst(seed, 85, 2.5) })
+	knownbug.Expect(t, "farm_burst_queues_in_its_cell", burst(1, 110, 2).Err, `.*\d+ boards were refused, and a node had [\d.]+ times the mean of the work`)
 }
 
 // A formula copies an input that lies apart from the other, and so does a chart with a run that overlaps another. With
