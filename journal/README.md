@@ -149,6 +149,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [one-liveness](one-liveness.md) | One package judges whether a node is well |
 | [hand-over](hand-over.md) | A node that is told to stop gives its leads away first |
 | [take-over](take-over.md) | How a silent leader is replaced |
+| [slow-syncs](slow-syncs.md) | Why a group that needs a reign is slow to come back on slow disks |
 | [stalls-and-elections](stalls-and-elections.md) | Large copies stopped whole nodes, and a bulk load caused elections |
 | [stuck-replicas](stuck-replicas.md) | A lock checker, a watchdog, and telling a deadlock from a stalled disk |
 | [replicas-agree](replicas-agree.md) | Log retention rules parsed, and compare the replicas' states |

@@ -12,3 +12,6 @@ Each change began the seals and the rules' rounds again. No write was stored for
 **Fix.** Late timers are no evidence while the node uses over half of its cores, as was already so for its peers' complaints.
 
 **Test.** `TestALeaderThatItsOwnWorkSlowsKeepsItsLeads`.
+
+**Afterwards.** The same run, beside other work on its cores, moved no lead and found no leader silent. The longest pause for the collector was 42 ms. The alert lagged 3 to 5 s, and up to 15 s during the seal. The statistic's first pass had not ended after 80 s.
+Release 0.7.0 has no such verdict, so this is not what silenced its leaders at full size. That was not reproduced.
