@@ -142,8 +142,8 @@ func TestEqualWritesAreKeptOnceAndWithTheLatestArrival(t *testing.T) {
 			return batch.Outcome{}, nil
 		}, 2, 1, 8*postBytes, slog.DiscardHandler)
 		time.Sleep(time.Minute)
-		for i := range time.Duration(100) {
-			l.Keep(Sender{Arrived: l.rt.Now() - (i+50)%100*time.Second/2}, postOf("a"))
+		for i := range 100 {
+			l.Keep(Sender{Arrived: l.rt.Now() - time.Duration((i+50)%100)*time.Second/2}, postOf("a"))
 		}
 		end()
 		synctest.Wait()
