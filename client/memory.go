@@ -51,10 +51,11 @@ func (r *reply) readWithin(body io.Reader, memory Memory, pageBytes int) {
 	}
 }
 
-var errPageTooLong = errors.New("the answer is longer than PageBytes")
+// ErrPageTooLong comes with OverBudget if the cluster did answer, but with more than Scope.PageBytes.
+var ErrPageTooLong = errors.New("the answer is longer than PageBytes")
 
 func pageTooLong(needed, limit int64) error {
-	return fmt.Errorf("%w: %w", errPageTooLong, &Error{
+	return fmt.Errorf("%w: %w", ErrPageTooLong, &Error{
 		Status: http.StatusUnprocessableEntity, Code: OverBudget, NeededBytes: needed, LimitBytes: limit,
 		Message: fmt.Sprintf("the answer has %d bytes, and may have %d", needed, limit),
 	})

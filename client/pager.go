@@ -143,7 +143,7 @@ func (p *pager) divideTime(ctx context.Context, matchers []string, start, end in
 		middle = (start/2 + end/2) / p.step * p.step
 	}
 	if middle <= start || middle >= end {
-		if !errors.Is(refusal, errPageTooLong) {
+		if !errors.Is(refusal, ErrPageTooLong) {
 			return refusal
 		}
 		unbounded := *p

@@ -231,6 +231,22 @@ func TestSmallPagesChangeNoAnswer(t *testing.T) {
 	}
 }
 
+func TestSamplingAFleetInSmallPagesDividesItsSeries(t *testing.T) {
+	t.Parallel()
+	s, watch := newSite(t, 1), &answerWatch{path: "/api/v1/states"}
+	var lines strings.Builder
+	for turbine := range 3000 {
+		fmt.Fprintf(&lines, "scada,turbine=T%d power=1 0\n", turbine)
+	}
+	s.write(lines.String())
+	snapshot := source.Open(source.Config{Client: must(client.New(client.Config{URLs: s.URLs(), Transport: watch})), Memory: smallPages{exec.NewBudget(32 << 20)}})
+	defer snapshot.Close()
+	got := sqltest.Run(t.Context(), snapshot, sqltest.Statement{Text: "SELECT count(*) FROM sampled('power', '1970-01-01', '1970-01-02', '1 hour')"})
+	if fmt.Sprint(got.Rows) != "[[72000]]" || watch.answers.Load() < 3 || watch.answers.Load() >= 24 {
+		t.Errorf("got %v, %v in %d answers", got.Rows, got.Err, watch.answers.Load())
+	}
+}
+
 type smallPages struct{ *exec.Budget }
 
 func (smallPages) PageBytes() int { return 128 << 10 }

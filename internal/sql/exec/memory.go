@@ -151,7 +151,9 @@ func (o *output) next() row {
 
 func (o *output) keep() error {
 	for _, place := range o.long {
-		o.bytes += o.values[o.count*o.width+place].Bytes()
+		if at := o.count*o.width + place; o.count == 0 || !o.values[at].Same(o.values[at-o.width]) {
+			o.bytes += o.values[at].Bytes()
+		}
 	}
 	if o.count++; o.count < batchRows && o.count*o.width < batchValues && o.bytes < batchBytes {
 		return o.run.stopped()

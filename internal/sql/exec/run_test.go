@@ -256,3 +256,16 @@ func BenchmarkRun(b *testing.B) {
 		})
 	}
 }
+
+func TestALongArrayTakesLittleMoreThanItsSize(t *testing.T) {
+	const arrays = "(SELECT array_agg(power) a, array_agg(turbine) b FROM scada) q"
+	for text, want := range map[string]int{
+		"SELECT unnest(a), b FROM " + arrays:                    100_000,
+		"SELECT length(a::text), a @> a, b && b FROM " + arrays: 1,
+	} {
+		got, err := drain(t.Context(), start(t, t.Context(), sqltest.Catalog{fleet(20, 5000)}, text, exec.NewBudget(64<<20)))
+		if got != want || err != nil {
+			t.Errorf("%s: got %d rows and the error %v, want %d rows", text, got, err, want)
+		}
+	}
+}

@@ -72,7 +72,9 @@ func (c *call) sampleSteps(first int64, steps, step uint64, hold time.Duration) 
 		return c.eachTimeline(c.client.StatesPages(c.ctx, req), visit)
 	}
 	states, err := c.client.States(c.ctx, req)
-	if !errors.Is(err, client.OverBudget) {
+	if errors.Is(err, client.ErrPageTooLong) { // so each series fits the budget, and fewer steps might be no shorter
+		return c.eachTimeline(c.client.StatesPages(c.ctx, req), visit)
+	} else if !errors.Is(err, client.OverBudget) {
 		return c.eachTimeline(func(yield func(*client.States, error) bool) { yield(states, err) }, visit)
 	}
 	if err := c.sampleSteps(first, steps/2, step, hold); err != nil {

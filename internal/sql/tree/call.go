@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/sql/value"
@@ -31,17 +32,17 @@ func (f *Function) Body() Body {
 
 // ScratchShare is how many bytes a body may use at once for each byte of its arguments.
 func (f *Function) ScratchShare() int {
-	const ofText, ofElements = 8, 64
-	has := func(is func(value.Type) bool) bool { return is(f.Result) || slices.ContainsFunc(f.Params, is) }
+	const ofCopies, ofParsing = 8, 64
+	isJSON := func(t value.Type) bool { return t == value.JSONB || t.Elem() == value.JSONB }
 	switch {
-	case has(func(t value.Type) bool { return t == value.JSONB || t.Elem() == value.JSONB }):
-		return ofElements // even a comparison parses it
+	case isJSON(f.Result) || slices.ContainsFunc(f.Params, isJSON): // which even a comparison parses
+		return ofParsing
 	case f.Inspects:
 		return 0
-	case has(func(t value.Type) bool { return t.Elem() != 0 }):
-		return ofElements
+	case f.Name == Cast && f.Result.Elem() != 0 && cmp.Or(f.Params[0].Elem(), f.Params[0]).IsLong():
+		return ofParsing
 	}
-	return ofText
+	return ofCopies
 }
 
 // withScratch counts that room during a call. It copies the result, of which a few bytes might otherwise keep a long argument in memory.

@@ -87,7 +87,7 @@ func AppendKey(dst []byte, t Type, v Value) []byte {
 		}
 		return appendCounted(dst, v.Text())
 	case arrayData:
-		dst = binary.AppendUvarint(dst, v.word)
+		dst = binary.AppendUvarint(dst, uint64(len(v.Array())))
 		for _, e := range v.Array() {
 			dst = AppendKey(dst, t.Elem(), e)
 		}

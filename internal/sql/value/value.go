@@ -11,7 +11,7 @@ import (
 // Making a number, a time or a text allocates nothing. Values never change, nor does what they point to.
 type Value struct {
 	_    [0]func() // == would compare the addresses of texts
-	word uint64    // a scalar's bits, or a length
+	word uint64    // a scalar's bits, a text's length, or an array's length and size
 	ref  any       // nil, scalar, textData, arrayData, *apd.Decimal or *Span
 }
 
@@ -55,8 +55,16 @@ func NewInterval(s Span) Value { return Value{ref: &s} }
 
 // NewArray makes an array of one dimension, or a vector.
 func NewArray(elements []Value) Value {
-	return Value{word: uint64(len(elements)), ref: arrayData(unsafe.SliceData(elements))}
+	bytes := 0
+	for i := range elements {
+		bytes += elements[i].Bytes()
+	}
+	size := min(uint64(bytes+arrayUnit-1)/arrayUnit, math.MaxUint32)
+	return Value{word: size<<32 | uint64(len(elements)), ref: arrayData(unsafe.SliceData(elements))}
 }
+
+// An array keeps its size, in this many bytes, above the 32 bits of its length. So each row that carries it is cheap to count.
+const arrayUnit = 64
 
 // IsNull reports whether v is NULL. The methods below are for other values.
 func (v Value) IsNull() bool { return v.ref == nil }
@@ -80,7 +88,7 @@ func (v Value) Numeric() *apd.Decimal { return v.ref.(*apd.Decimal) }
 func (v Value) Interval() Span { return *v.ref.(*Span) }
 
 // Array undoes NewArray.
-func (v Value) Array() []Value { return unsafe.Slice((*Value)(v.ref.(arrayData)), v.word) }
+func (v Value) Array() []Value { return unsafe.Slice((*Value)(v.ref.(arrayData)), uint32(v.word)) }
 
 // Bytes is about how much memory v takes, with what it points to.
 func (v Value) Bytes() int {
@@ -89,9 +97,7 @@ func (v Value) Bytes() int {
 	case textData:
 		n += int(v.word)
 	case arrayData:
-		for _, e := range v.Array() {
-			n += e.Bytes()
-		}
+		n += int(v.word>>32) * arrayUnit
 	case *apd.Decimal:
 		n += int(ref.Size())
 	case *Span:

@@ -75,3 +75,6 @@ SELECT * FROM mast m RIGHT JOIN scada s ON s.site = s.turbine WHERE s.site = 'no
 SELECT (2 ^ i)::real, (3 * 2 ^ i)::real, ((2 ^ 22 + i) / 4)::real FROM generate_series(-140, 120) i
 SELECT 2 ^ i, 3 * 2 ^ i, (2 ^ 52 + i) / 4, (2 ^ 50 + i) / 8 FROM generate_series(-1070, 1020) i
 SELECT nullif('a'::varchar, 'b'::name), nullif('a'::name, 'b'::text), nullif(1::int2, 2::int8), nullif(1, 2.5)
+SELECT regexp_replace('aaba', '^a', 'x', 'g'), regexp_replace('abab', '^a|b$', '\&\&', 'g'), regexp_replace('a^a', '[x^]|\^a', '-', 'g')
+SELECT md5(regexp_replace(repeat('é1 ab', 60000), '([0-9]) (a[b-z]*)', '\2\1', 'g')), substring(repeat('é', 200000) || 'a12' FROM 'a([0-9]+)$'), repeat('ab', 200000) LIKE '%a_a%b'
+SELECT btrim('éüaé', repeat('ü', 50) || 'é'), ltrim('xyx', ''), split_part('a,b,', ',', -1), split_part('a,b', ',', -3), split_part('ab', '', 1), ascii(''), ascii('éa')
