@@ -2,7 +2,7 @@
 
 State: fixed
 
-Covers: shorter_retention_frees_no_full_disk, later_span_blocks_the_freeing_cut
+Covers: shorter_retention_frees_no_full_disk, later_span_blocks_the_freeing_cut, waiting_merge_blocks_the_freeing_cut
 
 **Found by** a tester of 0.7.0, a model.
 
@@ -14,5 +14,6 @@ A second cause lay behind it. A merge that waited for space kept the spans besid
 
 **Fix.** A cut of series whose retention has reached their first window is a purge. It is rationed like any other, stops at the same line on the disk, and takes as few slices as it can. A job that has no space is dropped, and planned again once there is some.
 A tester of that fix found the same wait inside one widest span: a survey gave only its first job, which could be the cut of a later span that frees nothing. It now gives a job that frees space first.
+And in any live cluster, the merge of the latest window failed for space every 5 s, and took the one lane again before any purge. After a merge has failed, a purge now has the next turn.
 
-**Tests.** `TestFullDisksGetEveryCutThatFreesSpace` has seeded rules. `TestAShorterRetentionFreesAFullDisk`, with a merge waiting beside the span. The mutants `span-frees-nothing` and `span-waits-for-space` undo one half each.
+**Tests.** `TestFullDisksGetEveryCutThatFreesSpace` has seeded rules. `TestAShorterRetentionFreesAFullDisk`, with a merge waiting beside the span, and one that keeps failing. A mutant undoes each part of the fix.

@@ -18,3 +18,4 @@ mutant span-never-spread storage/upkeep/span_rule.go 'if len(job.lengths) == 0 {
 mutant span-frees-nothing storage/upkeep/span_rule.go 'job.frees || s.expires(series, p.first)' 'false' ./internal/storage/home -run AShorterRetentionFreesAFullDisk
 mutant span-waits-for-space storage/upkeep/spans.go 'w.starved = !s.hasSpace(w.id); w.starved' 'false' ./internal/storage/home -run AShorterRetentionFreesAFullDisk
 mutant span-first-job storage/upkeep/span_rule.go '(job.frees || job.urgent && s.hasSpace(span))' 'true' ./internal/storage/upkeep -run FullDisksGetEveryCut
+mutant purge-after-failed-merge storage/upkeep/scheduler.go 'if s.lanes[0].mergeFailed {' 'if false {' ./internal/storage/home -run AShorterRetentionFreesAFullDisk

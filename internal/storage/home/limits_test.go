@@ -21,7 +21,10 @@ func expireMostOfASpan(t *testing.T, onAFullDisk bool) (left float64, write erro
 		for w := range int64(8) { // on a full disk, their merge waits for space beside that span
 			r.must(r.noise(first+(72+w)*int64(week), 10))
 		}
-		r.must(r.Leaders.Seal(context.Background()))
+		for i := range int64(3) { // and that of the live window's layers fails time after time
+			r.must(r.noise(r.now()-(3-i)*int64(time.Hour), 10))
+			r.must(r.Leaders.Seal(context.Background()))
+		}
 		before := r.metric("shardline_slice_bytes")
 		for i := 0; onAFullDisk && i < 10; i++ { // the log gives some space back
 			r.disk.Capacity = r.disk.Used() + diskReserve*7/8

@@ -58,6 +58,7 @@ type lane struct {
 	err    error
 
 	retryAt, backoff time.Duration
+	mergeFailed      bool // its last task
 }
 
 // Schedule returns the scheduler of a group.
@@ -106,12 +107,28 @@ func (s *Scheduler) Dispatch(ctx context.Context) {
 		}
 		return cmp.Compare(a.served, b.served)
 	})
-	for _, o := range offers {
-		if l := s.laneFor(o.window, o.task); l != nil {
-			s.start(ctx, l, o.window, o.task)
+	if s.lanes[0].mergeFailed { // it may lack the space that only a purge can free
+		for _, o := range offers {
+			if o.kind == purge {
+				s.offer(ctx, o.window, o.task)
+			}
 		}
+		s.startSpans(ctx, func(t *task) bool { return t.kind == purge })
+	}
+	for _, o := range offers {
+		s.offer(ctx, o.window, o.task)
 	}
 	s.dispatchSpans(ctx, until)
+}
+
+// offer starts a task if it still waits, and may run.
+func (s *Scheduler) offer(ctx context.Context, w *window, t *task) {
+	if !slices.Contains(w.waiting, t) {
+		return
+	}
+	if l := s.laneFor(w, t); l != nil {
+		s.start(ctx, l, w, t)
+	}
 }
 
 // laneFor returns nil if a task must wait.
@@ -237,7 +254,7 @@ func (s *Scheduler) collect(l *lane) {
 		return
 	}
 	w, t, err := l.window, l.task, l.err
-	l.window, l.task = nil, nil
+	l.window, l.task, l.mergeFailed = nil, nil, err != nil && t.kind == merge
 	w.stale, w.running = true, slices.DeleteFunc(w.running, func(other *task) bool { return other == t })
 	if err != nil {
 		l.backoff = min(max(2*l.backoff, 250*time.Millisecond), 5*time.Second)

@@ -331,15 +331,17 @@ func (s *Scheduler) dispatchSpans(ctx context.Context, until time.Duration) {
 	if surveyed {
 		s.publishDue()
 	}
+	s.startSpans(ctx, func(*task) bool { return true })
+}
+
+// startSpans offers some of the jobs that wait.
+func (s *Scheduler) startSpans(ctx context.Context, wanted func(*task) bool) {
 	for _, w := range slices.Backward(s.spans.all) {
-		if len(w.waiting) == 0 {
+		if len(w.waiting) == 0 || !wanted(w.waiting[0]) {
 			continue
 		}
 		t := w.waiting[0]
-		if l := s.laneFor(&w.window, t); l != nil {
-			s.start(ctx, l, &w.window, t)
-		}
-		if len(w.running) > 0 {
+		if s.offer(ctx, &w.window, t); len(w.running) > 0 {
 			w.started = t.files
 		}
 	}
