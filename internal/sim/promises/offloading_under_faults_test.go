@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/offload"
 	"github.com/shardline/shardline/internal/storage/remote"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 const coldStore, otherStore = "file:///cold", "file:///other"
@@ -181,7 +182,7 @@ func (r *rig) awaitOffload(m *sim.Machine) *admin.Offload {
 func (r *rig) awaitPresentCopies(m *sim.Machine) {
 	var first map[cluster.FileID]bool
 	r.awaitOffloadUntil(m, recoveryLimit, func(o *admin.Offload) bool {
-		if len(o.Former)+len(o.Problems) > 0 || o.DueFiles+o.RecalledFiles > 0 {
+		if len(o.Problems) > 0 || o.DueFiles+o.RecalledFiles > 0 || len(o.Former) > 0 && r.needsFormerStore() {
 			return o.Done
 		}
 		copies := r.copiesToGo()
@@ -190,6 +191,27 @@ func (r *rig) awaitPresentCopies(m *sim.Machine) {
 		}
 		return !slices.ContainsFunc(slices.Collect(maps.Keys(copies)), func(id cluster.FileID) bool { return first[id] })
 	})
+}
+
+// needsFormerStore reports whether any snapshot names an object in one. Such a store stays listed for two delays after that.
+func (r *rig) needsFormerStore() bool {
+	led := map[cluster.GroupID]bool{}
+	for _, m := range r.InService() {
+		n := r.nodes[m.Process]
+		if n == nil {
+			return true
+		}
+		t := n.Control.Topology()
+		for _, g := range n.Home.Led() {
+			led[g.ID()] = true
+			if slices.ContainsFunc(g.State().FilesOf(cluster.SliceFile), func(f state.FileInfo) bool {
+				return f.Ref.Offloaded() && f.Ref.StoreID() != t.Offload.Without(0).To
+			}) {
+				return true
+			}
+		}
+	}
+	return len(led) < len(r.topology().Groups)
 }
 
 // awaitOffloadOnceRipe wants the command's own end too. It stops expiry meanwhile, and allows for the last span to end and ripen.
