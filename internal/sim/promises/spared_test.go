@@ -27,6 +27,9 @@ import (
 // Points lie on a grid in the past, and cut-offs halfway between its lines, so that no clock decides what has expired.
 const spareStep, spareSlots, spareDevices = 2 * time.Hour, 24, 6
 
+// expiryLimit is the promise of about a minute.
+const expiryLimit = 75 * time.Second
+
 var spareFields = []string{"flag", "mode", "power", "rated"}
 
 func spareSlot(i int) int64 { return sim.Epoch.Add(time.Duration(i-spareSlots) * spareStep).UnixNano() }
@@ -87,7 +90,7 @@ func (s *sparing) setRule(field string, slot int) {
 	}
 	s.enforce(rules)
 	if s.clocksJump { // one that is behind, beside a silent node, holds the cut-offs back until they next move
-		s.Await(recoveryLimit, func() error { return s.showsNoneBefore(field, s.expired[field]) })
+		s.Await(expiryLimit, func() error { return s.showsNoneBefore(field, s.expired[field]) })
 	}
 }
 

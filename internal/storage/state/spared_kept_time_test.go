@@ -267,6 +267,38 @@ func TestAPointThatExpiresBehindALoggedValueEndsOneOfAnotherKind(t *testing.T) {
 	if expired.Settle(valueAtTime(50)); !expired.Values.Equal(retention.Values{valueAtTime(50), valueAtTime(70)}) || expired.ToLog() != valueAtTime(50) {
 		t.Errorf("a read finds %v, of which %v is to be logged", expired.Values, expired.ToLog())
 	}
+	x.wantTextEnded(mode, 40, 50)
 	x.spare(mode, 50)
 	x.wantValuesAt(mode, 50, 70)
+	x.wantTextEnded(mode, 40, 50)
+}
+
+// wantTextEnded reads both kinds of a field, and wants both the text's spared value and the number that ends it.
+// Like a query, it reads the expired points only where the first read points to them.
+func (x *expiring) wantTextEnded(field series.Series, textAt, numberAt int64) {
+	x.Helper()
+	read := func(sel Selection) []View {
+		reading, _, err := x.s.Read(x.s.Applied, &sel)
+		if err != nil {
+			x.Fatal(err)
+		}
+		return reading.Views
+	}
+	found := map[series.Series][]int64{}
+	for _, v := range read(Selection{Exact: []series.Series{field, field.Text()}, Kinds: new(series.NumbersAndText), First: math.MinInt64, Last: numberAt + 1, Spared: true}) {
+		if v.Expired == nil {
+			continue
+		}
+		for _, value := range v.Expired.Values {
+			found[v.Series] = append(found[v.Series], value.T)
+		}
+		if v.Expired.Unread() {
+			for _, stored := range read(Selection{Exact: []series.Series{v.Series}, First: v.Expired.First, Last: v.Expired.Last, Expired: true}) {
+				found[stored.Series] = append(found[stored.Series], stored.T...)
+			}
+		}
+	}
+	if !slices.Equal(found[field.Text()], []int64{textAt}) || !slices.Contains(found[field], numberAt) {
+		x.Errorf("a read finds values at %v, want the text at %d and a number at %d", found, textAt, numberAt)
+	}
 }
