@@ -249,6 +249,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | Entry | Decision |
 |---|---|
 | [simulation](simulation.md) | Real nodes under one seed |
+| [loosened-tests](loosened-tests.md) | Which changed fault tests were weaker, and what was restored |
 | [history-check](history-check.md) | A purpose-built checker, held to Porcupine |
 | [rules-in-the-history-check](rules-in-the-history-check.md) | The history check judges rules at the end, by one snapshot |
 | [checking-overload-and-disks](checking-overload-and-disks.md) | Real file systems that fail, and floods on a cluster of their own |

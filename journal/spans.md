@@ -66,7 +66,7 @@ So 200 series would take about 11,800 requests, and the target is 6,000. The gri
 
 ## Wrong guesses
 
-- We took a failure of the offloading test for jobs that never end. With windows of seconds, some slice always has just merged or expired, so the store is never free of dead objects. Nor need the nodes ever be free of copies: on one seed each went within 21 s, but the next had always come. So that test first waits for the copies of one moment. It then stops expiry, and wants `admin offload --wait` to end once the last point's span is ripe, which took over eight minutes on that seed.
+- We took a failure of the offloading test for jobs that never end. With windows of seconds, some slice always has just merged or expired, so the store is never free of dead objects. Nor need the nodes ever be free of copies: on one seed each went within 21 s, but the next had always come. So the command [waits for the copies of one moment](bugs/offload_wait_never_ends_beside_merges.md). The test then stops expiry, and wants nothing left once the last point's span is ripe, which took over eight minutes on that seed.
 - Steady late points were first left out of a merge by their age. They then kept their windows waiting for ever. Now all slices count as calm after 20 minutes.
 - A grid test failed once the holders changed. The cause was [an older fault](bugs/paused_holder_delays_manifest.md) that the former layout had hidden.
 - The page's test of outages looked for a device that had lost under six hours, and failed whenever its slices had already merged into 16. It now takes one that has lost at most 16 of its 24. After a wait for the merges, the old form failed and the new one passed twice.

@@ -17,7 +17,7 @@ import (
 type offloadCommand struct {
 	To           string         `env:"-" placeholder:"DEST" help:"file:///DIR or s3://BUCKET/PREFIX, which every node must see. For S3, the nodes use their own AWS_* variables."`
 	After        *time.Duration `env:"-" placeholder:"DURATION" help:"Offload the windows that ended this long ago, such as 14d."`
-	Wait         bool           `env:"-" help:"Return once all that is due has moved, and the nodes' copies are gone."`
+	Wait         bool           `env:"-" help:"Return once all that is due now has moved, and the nodes' copies are gone."`
 	Off          bool           `env:"-" help:"Bring all offloaded points back to the nodes."`
 	DeleteAfter  *time.Duration `env:"-" placeholder:"DURATION" help:"How long an object stays once nothing needs it (default: 48h)."`
 	TakeOver     bool           `env:"-" help:"Make this cluster the store's only owner. A copy of it that uses the store may then lose its offloaded points."`
@@ -54,7 +54,9 @@ func (c *offloadCommand) Run(ctx context.Context, parent *adminCommand) error {
 	}
 	o, err := node.Offload(ctx, c.change())
 	if err == nil && c.Wait {
-		o, err = awaitOffload(ctx, node)
+		if o, err = awaitOffload(ctx, node); err == nil && o.Mark != "" { // once more, for what was merged meanwhile
+			o, err = awaitOffload(ctx, node)
+		}
 	}
 	if err != nil {
 		return err
@@ -66,11 +68,12 @@ func (c *offloadCommand) Run(ctx context.Context, parent *adminCommand) error {
 	return nil
 }
 
-// awaitOffload gives up once there has been trouble, and no progress, for some minutes.
+// awaitOffload waits for what is due now. It gives up once there has been trouble, and no progress, for some minutes.
 func awaitOffload(ctx context.Context, node *admin.Client) (*admin.Offload, error) {
 	const patience, tellEvery = 3 * time.Minute, 5 * time.Second
 	var (
 		sealed         bool
+		mark           string
 		left           = "nothing is counted yet"
 		wellAt, toldAt = time.Now(), time.Now()
 	)
@@ -80,12 +83,13 @@ func awaitOffload(ctx context.Context, node *admin.Client) (*admin.Offload, erro
 			trouble = node.Seal(ctx)
 			sealed = trouble == nil
 		}
-		o, err := node.Offload(ctx, nil)
+		o, err := node.OffloadSince(ctx, mark)
 		if trouble = cmp.Or(trouble, err); trouble == nil && o.Done {
 			return o, nil
 		}
 		before := left
 		if trouble == nil {
+			mark = o.Mark
 			left = fmt.Sprintf("%s to move, %d old copies to let go", size(o.DueBytes+o.RecalledBytes), o.Leftovers)
 			if len(o.Problems) > 0 {
 				trouble = errors.New(o.Problems[0])

@@ -80,19 +80,34 @@ func (n *Node) ChangeOffload(ctx context.Context, c admin.OffloadChange) (*admin
 	if err != nil {
 		return nil, err
 	}
-	return n.surveyOffload(ctx, surveyLimit), nil
+	o, _ := n.surveyOffload(ctx, surveyLimit)
+	return o, nil
 }
 
 // Offload returns where offloading stands, and whether anything is left to do.
-func (n *Node) Offload(ctx context.Context) (*admin.Offload, error) {
+// Given the mark of an earlier answer, it leaves out the slices that have come since.
+func (n *Node) Offload(ctx context.Context, since string) (*admin.Offload, error) {
+	mark, err := offload.ParseMark(since)
+	if err != nil {
+		return nil, err
+	}
 	if _, err := n.Control.ReadCut(ctx); err != nil { // brings the latest topology
 		return nil, err
 	}
-	o := n.surveyOffload(ctx, 5*surveyLimit)
-	if len(o.Problems) > 0 || o.DueFiles+o.RecalledFiles > 0 {
+	t := n.Control.Topology()
+	o, p := n.surveyOffload(ctx, 5*surveyLimit)
+	moved := o.DueFiles+o.RecalledFiles == 0
+	var within *offload.Mark
+	if t.Has(cluster.Version8) {
+		if mark.Advance(t, p) && since != "" {
+			moved, within, o.Leftovers = true, mark, 0
+		}
+		o.Mark = mark.String()
+	}
+	if len(o.Problems) > 0 || !moved {
 		return o, nil
 	}
-	copies, err := n.offload.Leftovers(ctx)
+	copies, err := n.offload.Leftovers(ctx, within)
 	o.Leftovers += copies
 	if o.Done = err == nil && o.Leftovers == 0; err != nil {
 		o.Problems = append(o.Problems, err.Error())
@@ -100,7 +115,7 @@ func (n *Node) Offload(ctx context.Context) (*admin.Offload, error) {
 	return o, nil
 }
 
-func (n *Node) surveyOffload(ctx context.Context, limit time.Duration) *admin.Offload {
+func (n *Node) surveyOffload(ctx context.Context, limit time.Duration) (*admin.Offload, *offload.Progress) {
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, limit)
 	defer cancel()
 	o, settings := &admin.Offload{Former: []string{}, Problems: []string{}}, n.Control.Topology().Offload.Without(0)
@@ -132,13 +147,13 @@ func (n *Node) surveyOffload(ctx context.Context, limit time.Duration) *admin.Of
 	if uncounted != nil {
 		o.Problems = append(o.Problems, "some groups did not count their offloaded slices in time")
 	}
-	return o
+	return o, p
 }
 
 // withOffload completes a status.
 func (n *Node) withOffload(ctx context.Context, s *admin.Status) *admin.Status {
 	if n.Control.Topology().Offload != nil {
-		s.Offload = n.surveyOffload(ctx, surveyLimit)
+		s.Offload, _ = n.surveyOffload(ctx, surveyLimit)
 		s.Problems = append(s.Problems, s.Offload.Problems...)
 	}
 	return s

@@ -16,4 +16,4 @@ A list in the ledger itself was the other option, but every upload reads that.
 **Test.** `TestDeadObjectsGoAfterTheirDelayWhileLeadersKeepChanging`.
 
 **A test that was wrong.** After this change, seed 1 of `TestSpansUnderFaults/offloading` timed out. With windows of seconds the command's end is seldom reached, and the test took the present copies in its place only once no former store was listed.
-That takes two delays and the sweeps between them, here 281 s, and the test had 180. So it had passed only where the command happened to end. It now asks the groups whether any snapshot names an object in the former store, within the same limit, and afterwards still requires the command's own end.
+That takes two delays and the sweeps between them, here 281 s, and the test had 180. So it had passed only where the command happened to end. It now requires the [command's own end](offload_wait_never_ends_beside_merges.md) within the same limit, and that no snapshot then names an object in the former store.

@@ -20,6 +20,8 @@ mutant offload-own-limiter gateway/offloaded.go 'return q.gw.farLimiter' 'return
 mutant offload-promised storage/holder/offloaded.go 'c.promises == promises' 'c.promises >= promises' ./internal/storage/holder -run Offloaded
 mutant offload-copied-store storage/offload/claim.go 'err == nil && !same' 'err == nil && !same && false' ./internal/sim/promises -run MovingToACopy
 mutant offload-left-for-heir storage/offload/progress.go '&& !g.MovesLast()' '&& false' ./internal/sim/promises -run WasLeft
+mutant offload-mark-stores storage/offload/mark.go 'return id != to' 'return id != to && false' ./internal/storage/offload -run AMarkNeeds
+mutant offload-mark-job storage/offload/mark.go 'left && id.Job <= within.Job' 'left' ./internal/storage/offload -run WithinAMark
 mutant offload-delete-slot storage/home/erase.go 'known.needsStore(tally)' 'false' ./internal/sim/promises -run WaitForAStore
 mutant offload-listed-size storage/offload/losses.go 'ref.Size == 0 || ' 'true || ' ./internal/sim/promises -run AnObjectThatIsDamaged
 mutant offload-read-damage storage/remote/fetch.go 'c.damage.note(b)' '' ./internal/sim/promises -run AnObjectThatIsDamaged

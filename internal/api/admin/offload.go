@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"net/url"
 	"time"
 )
 
@@ -40,6 +41,8 @@ type Offload struct {
 	// A Status does not ask the nodes for theirs, and is never Done.
 	Leftovers int64 `json:"leftover_files,omitempty"`
 	Done      bool  `json:"done,omitempty"`
+	// Mark is for OffloadSince.
+	Mark string `json:"mark,omitempty"`
 
 	CacheBytes  int64 `json:"cache_bytes"`
 	CacheHits   int64 `json:"cache_hits"` // since each node started
@@ -55,6 +58,15 @@ func (c *Client) Offload(ctx context.Context, change *OffloadChange) (*Offload, 
 		return o, c.do(ctx, http.MethodGet, OffloadPath, nil, o)
 	}
 	return o, c.do(ctx, http.MethodPost, OffloadPath, change, o)
+}
+
+// OffloadSince takes the Mark of the last answer, if any. Leftovers and Done then leave out what has fallen due since the first.
+func (c *Client) OffloadSince(ctx context.Context, mark string) (*Offload, error) {
+	if mark == "" {
+		return c.Offload(ctx, nil)
+	}
+	o := new(Offload)
+	return o, c.do(ctx, http.MethodGet, OffloadPath+"?since="+url.QueryEscape(mark), nil, o)
 }
 
 // Seal returns once every point acknowledged before the call is in slices.

@@ -91,7 +91,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 	mux.Handle("POST "+admin.NodePath, change(s, "node", func(ctx context.Context, c admin.NodeChange) (any, error) {
 		return c, n.ChangeNode(ctx, c)
 	}))
-	mux.Handle("GET "+admin.OffloadPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Offload(ctx) }))
+	mux.Handle("GET "+admin.OffloadPath, showOffload(n))
 	mux.Handle("POST "+admin.OffloadPath, s.changeOffload(n))
 	mux.Handle("GET "+admin.StandbyPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Standby(ctx) }))
 	mux.Handle("POST "+admin.StandbyPath, s.changeStandby(n))

@@ -9,6 +9,14 @@ import (
 	"github.com/shardline/shardline/internal/node"
 )
 
+func showOffload(n *node.Node) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		answer(func(ctx context.Context, _ struct{}) (*admin.Offload, error) {
+			return n.Offload(ctx, r.URL.Query().Get("since"))
+		})(w, r)
+	}
+}
+
 // changeOffload logs no request that was refused, as its URL may hold a password.
 func (s *server) changeOffload(n *node.Node) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {

@@ -15,7 +15,6 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/offload"
 	"github.com/shardline/shardline/internal/storage/remote"
-	"github.com/shardline/shardline/internal/storage/state"
 )
 
 const coldStore, otherStore = "file:///cold", "file:///other"
@@ -158,8 +157,8 @@ func (r *rig) inTheStoreAndBack(check func()) {
 	for _, change := range []admin.OffloadChange{offloadTo(coldStore), {Off: true}} {
 		r.Await(recoveryLimit, func() error { return r.changeOffload(r.Any(), change) })
 		if r.shortWindows && !change.Off {
-			r.awaitPresentCopies(r.Any())
-			_ = r.swept() // some object has always just died, but none that is named may be gone
+			r.awaitOffloadCommand(r.Any())
+			r.awaitDeadObjects()
 			r.Await(recoveryLimit, r.settled)
 			check()
 			r.awaitOffloadOnceRipe()
@@ -172,49 +171,75 @@ func (r *rig) inTheStoreAndBack(check func()) {
 	}
 }
 
-// awaitOffload waits as the command does.
+// awaitOffload waits until nothing at all is left to do.
 func (r *rig) awaitOffload(m *sim.Machine) *admin.Offload {
 	return r.awaitOffloadUntil(m, recoveryLimit, func(o *admin.Offload) bool { return o.Done })
 }
 
-// awaitPresentCopies is for windows of seconds, where a span that ripens or expires has always just made a new copy.
-// It waits until every copy has gone which the nodes had when nothing was first due.
-func (r *rig) awaitPresentCopies(m *sim.Machine) {
-	var first map[cluster.FileID]bool
-	r.awaitOffloadUntil(m, recoveryLimit, func(o *admin.Offload) bool {
-		if len(o.Problems) > 0 || o.DueFiles+o.RecalledFiles > 0 || len(o.Former) > 0 && r.needsFormerStore() {
-			return o.Done
-		}
-		copies := r.copiesToGo()
-		if first == nil {
-			first = copies
-		}
-		return !slices.ContainsFunc(slices.Collect(maps.Keys(copies)), func(id cluster.FileID) bool { return first[id] })
+// awaitOffloadCommand waits as the command does, which must end even where a span that ripens or expires has always
+// just made a new copy. By then no former store may be needed, and no node may have a slice that was due at the start.
+func (r *rig) awaitOffloadCommand(m *sim.Machine) {
+	r.Await(recoveryLimit, func() error {
+		return r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
 	})
-}
-
-// needsFormerStore reports whether any snapshot names an object in one. Such a store stays listed for two delays after that.
-func (r *rig) needsFormerStore() bool {
-	led := map[cluster.GroupID]bool{}
+	due, mark := r.dueSlices(), ""
+	r.Await(recoveryLimit, func() error {
+		r.Sleep(time.Second)
+		return r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+			o, err := n.Offload(ctx, mark)
+			if err != nil {
+				return err
+			}
+			if mark = o.Mark; !o.Done {
+				return fmt.Errorf("offloading stands at %+v", *o)
+			}
+			return nil
+		})
+	})
 	for _, m := range r.InService() {
 		n := r.nodes[m.Process]
 		if n == nil {
-			return true
+			continue
 		}
-		t := n.Control.Topology()
 		for _, g := range n.Home.Led() {
-			led[g.ID()] = true
-			if slices.ContainsFunc(g.State().FilesOf(cluster.SliceFile), func(f state.FileInfo) bool {
-				return f.Ref.Offloaded() && f.Ref.StoreID() != t.Offload.Without(0).To
-			}) {
-				return true
+			for _, f := range g.State().FilesOf(cluster.SliceFile) {
+				if f.Ref.Offloaded() && f.Ref.StoreID() != n.Control.Topology().Offload.To {
+					r.World.Failf("the wait has ended, and %v still lies in a former store", f.Ref.ID)
+				}
+			}
+		}
+		for _, group := range n.Store.Groups() {
+			has, _ := n.Store.List(group)
+			for _, id := range slices.Concat(has.Sound, has.Damaged) {
+				if due[id] {
+					r.World.Failf("the wait has ended, and node %d still has %v", m.ID, id)
+				}
 			}
 		}
 	}
-	return len(led) < len(r.topology().Groups)
 }
 
-// awaitOffloadOnceRipe wants the command's own end too. It stops expiry meanwhile, and allows for the last span to end and ripen.
+// awaitDeadObjects waits until the stores have lost each object that no group names now.
+func (r *rig) awaitDeadObjects() {
+	var dead []string
+	r.Await(recoveryLimit, func() error {
+		r.Sleep(time.Second)
+		named, err := r.namedObjects()
+		dead = slices.DeleteFunc(r.objects(), func(path string) bool { return named[path] })
+		return err
+	})
+	r.Await(sweepLimit, func() error {
+		r.Sleep(2 * time.Second)
+		named, _ := r.namedObjects() // an upload may have been under way
+		objects := r.objects()
+		if dead = slices.DeleteFunc(dead, func(path string) bool { return named[path] || !slices.Contains(objects, path) }); len(dead) > 0 {
+			return fmt.Errorf("the stores still have %q", dead)
+		}
+		return nil
+	})
+}
+
+// awaitOffloadOnceRipe wants nothing left to do, and no dead object. It stops expiry meanwhile, and allows for the last span to end and ripen.
 func (r *rig) awaitOffloadOnceRipe() {
 	retain := func(change admin.RetentionChange) {
 		r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
@@ -231,6 +256,7 @@ func (r *rig) awaitOffloadOnceRipe() {
 	}
 	ripening := time.Duration(3 * cluster.WidestSpan * r.topology().SliceNanos)
 	r.awaitOffloadUntil(r.Any(), ahead+ripening, func(o *admin.Offload) bool { return o.Done })
+	r.Await(ahead+ripening+sweepLimit, r.swept)
 	if r.ruled {
 		retain(admin.RetentionChange{RetentionRule: firstDeviceRule})
 	}
@@ -241,7 +267,7 @@ func (r *rig) awaitOffloadUntil(m *sim.Machine, limit time.Duration, done func(*
 		r.Sleep(time.Second)
 		return r.on(m, time.Minute, func(ctx context.Context, n *node.Node) (err error) {
 			if err = n.Leaders.Seal(ctx); err == nil {
-				o, err = n.Offload(ctx)
+				o, err = n.Offload(ctx, "")
 			}
 			if err == nil && !done(o) {
 				err = fmt.Errorf("offloading stands at %+v", *o)
@@ -252,28 +278,21 @@ func (r *rig) awaitOffloadUntil(m *sim.Machine, limit time.Duration, done func(*
 	return o
 }
 
-// copiesToGo returns the slices that any node has, but for those whose windows are too recent to be offloaded.
-func (r *rig) copiesToGo() map[cluster.FileID]bool {
-	copies, recent := map[cluster.FileID]bool{}, map[cluster.FileID]bool{}
+// dueSlices returns the slices of the windows that belong in the store.
+func (r *rig) dueSlices() map[cluster.FileID]bool {
+	due := map[cluster.FileID]bool{}
 	for _, m := range r.InService() {
 		n := r.nodes[m.Process]
 		if n == nil {
 			continue
 		}
-		for _, group := range n.Store.Groups() {
-			has, _ := n.Store.List(group)
-			for _, id := range slices.Concat(has.Sound, has.Damaged) {
-				copies[id] = true
-			}
-		}
 		for _, g := range n.Home.Led() {
 			for _, f := range g.State().FilesOf(cluster.SliceFile) {
-				recent[f.Ref.ID] = !r.topology().Offloads(f.Span().Last(), m.Process.Wall().UnixNano())
+				due[f.Ref.ID] = r.topology().Offloads(f.Span().Last(), m.Process.Wall().UnixNano())
 			}
 		}
 	}
-	maps.DeleteFunc(copies, func(id cluster.FileID, _ bool) bool { return id.Kind() != cluster.SliceFile || recent[id] })
-	return copies
+	return due
 }
 
 // objects returns the paths of those in all stores.
@@ -281,9 +300,18 @@ func (r *rig) objects() []string {
 	return slices.DeleteFunc(r.backups.Files(), func(path string) bool { return !strings.HasSuffix(path, ".blocks") })
 }
 
-// swept returns nil once the stores have no object but those that the groups name. It fails the run if they lack one of those.
+// swept returns nil once the stores have no object but those that the groups name.
 func (r *rig) swept() error {
 	r.Sleep(2 * time.Second)
+	named, err := r.namedObjects()
+	if objects := r.objects(); err == nil && len(objects) != len(named) {
+		return fmt.Errorf("the groups name %d objects, and the stores have %q", len(named), objects)
+	}
+	return err
+}
+
+// namedObjects returns the paths that the groups name. It fails the run if the stores lack one of those.
+func (r *rig) namedObjects() (map[string]bool, error) {
 	t, named, led := r.topology(), map[string]bool{}, 0
 	for _, m := range r.InService() {
 		n := r.nodes[m.Process]
@@ -305,8 +333,8 @@ func (r *rig) swept() error {
 			r.World.Failf("a group names %s, which is gone", path)
 		}
 	}
-	if led != len(t.Groups) || len(objects) != len(named) {
-		return fmt.Errorf("%d groups name %d objects, and the stores have %q", led, len(named), objects)
+	if led != len(t.Groups) {
+		return named, fmt.Errorf("%d groups have leaders", led)
 	}
-	return nil
+	return named, nil
 }

@@ -6,14 +6,15 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple uploadRequest probeRequest progressRequest Progress filesRequest object judgeRequest judgeReply namedRequest
+//msgp:vartuple uploadRequest probeRequest progressRequest Progress filesRequest object judgeRequest judgeReply namedRequest Mark groupMark
 //msgp:replace cluster.GroupID with:uint32
 
-// Any node answers the first four, and a group's leader the others.
+// Any node answers the first five, and a group's leader the others.
 var (
 	uploadMethod    = rpc.NewMethod[uploadRequest, rpc.Empty]("offload.Upload")
 	probeMethod     = rpc.NewMethod[probeRequest, rpc.Empty]("offload.Probe")
 	leftoversMethod = rpc.NewMethod[rpc.Empty, Progress]("offload.Leftovers")
+	markedMethod    = rpc.NewMethod[Mark, Progress]("offload.MarkedLeftovers") // it needs Version8
 	cacheMethod     = rpc.NewMethod[rpc.Empty, Progress]("offload.Cache")
 	progressMethod  = rpc.NewMethod[progressRequest, Progress]("offload.Progress")
 	unneededMethod  = rpc.NewMethod[filesRequest, Progress]("offload.Unneeded")
@@ -48,11 +49,27 @@ type Progress struct {
 	CacheBytes, CacheHits, CacheMisses int64
 	Stores                             []uint64
 	Troubles                           []string
+	Moved                              []groupMark // the groups that have nothing to move
+}
+
+// Mark lets a wait end though merges and late points keep making new slices. It has each group as that was first seen
+// with nothing to move, and only the copies of that moment must then leave the nodes.
+type Mark struct {
+	Version uint64      // of the topology
+	Groups  []groupMark // in order
+}
+
+// groupMark has the last job and the last window among a group's slices of offloaded windows.
+type groupMark struct {
+	Group  cluster.GroupID
+	Job    uint64
+	Window int64
 }
 
 type filesRequest struct {
-	Group cluster.GroupID
-	Files []cluster.FileID
+	Group  cluster.GroupID
+	Files  []cluster.FileID
+	Within *groupMark // nil for all
 }
 
 // object is one that a listing has shown. Its Store is zero, as two stores may be one place.

@@ -78,6 +78,7 @@ func New(cfg Config) *Service {
 	uploadMethod.Handle(cfg.Net, s.serveUpload)
 	probeMethod.Handle(cfg.Net, s.serveProbe)
 	leftoversMethod.Handle(cfg.Net, s.serveLeftovers)
+	markedMethod.Handle(cfg.Net, s.serveMarked)
 	cacheMethod.Handle(cfg.Net, s.serveCache)
 	progressMethod.Handle(cfg.Net, s.serveProgress)
 	unneededMethod.Handle(cfg.Net, s.serveUnneeded)

@@ -85,4 +85,5 @@ func (p *Progress) add(more *Progress) {
 	p.CacheBytes, p.CacheHits, p.CacheMisses = p.CacheBytes+more.CacheBytes, p.CacheHits+more.CacheHits, p.CacheMisses+more.CacheMisses
 	p.Stores = slices.Compact(slices.Sorted(slices.Values(append(p.Stores, more.Stores...))))
 	p.Troubles = append(p.Troubles, more.Troubles...)
+	p.Moved = append(p.Moved, more.Moved...)
 }

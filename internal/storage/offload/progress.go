@@ -14,7 +14,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/route"
-	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // recheckPatience is how long a status waits to learn that damaged objects have been mended.
@@ -57,10 +56,14 @@ func (s *Service) serveProgress(ctx context.Context, req *progressRequest) (*Pro
 	if g.Transferring() { // asked first, so that a job which ends meanwhile is seen by its files
 		p.Leftovers++
 	}
-	p.count(s.Control.Topology(), g.State().FilesOf(cluster.SliceFile), s.Runtime.Wall().UnixNano())
-	o := s.Control.Topology().Offload.Without(0)
+	t, files, now := s.Control.Topology(), g.State().FilesOf(cluster.SliceFile), s.Runtime.Wall().UnixNano()
+	p.count(t, files, now)
+	o := t.Offload.Without(0)
 	if leaving := len(o.Without(o.To).Stores) > 0; leaving && p.DueFiles+p.RecalledFiles == 0 && !g.MovesLast() {
 		p.Leftovers++ // an heir would still look in the store that is being left
+	}
+	if p.DueFiles+p.RecalledFiles+p.Leftovers == 0 {
+		p.Moved = []groupMark{markOf(t, req.Group, files, now)}
 	}
 	if trouble := s.moverOf(req.Group).trouble.Load(); trouble != nil && p.DueFiles+p.RecalledFiles > 0 {
 		p.Troubles = []string{fmt.Sprintf("group %d cannot move its slices: %s", req.Group, *trouble)}
@@ -92,10 +95,15 @@ func (s *Service) serveCache(ctx context.Context, _ *rpc.Empty) (*Progress, erro
 	return p, nil
 }
 
-// Leftovers counts the copies that live nodes have yet to remove of offloaded windows.
-func (s *Service) Leftovers(ctx context.Context) (int64, error) {
+// Leftovers counts the copies that live nodes have yet to remove of offloaded windows, within the mark if there is one.
+func (s *Service) Leftovers(ctx context.Context, within *Mark) (int64, error) {
 	nodes := s.liveHolders()
-	p, err := s.sum(len(nodes), func(i int) (*Progress, error) { return call(ctx, s, nodes[i].ID, leftoversMethod, &rpc.Empty{}) })
+	p, err := s.sum(len(nodes), func(i int) (*Progress, error) {
+		if within != nil {
+			return call(ctx, s, nodes[i].ID, markedMethod, within)
+		}
+		return call(ctx, s, nodes[i].ID, leftoversMethod, &rpc.Empty{})
+	})
 	return p.Leftovers, err
 }
 
@@ -104,11 +112,15 @@ func (s *Service) liveHolders() []cluster.Node {
 }
 
 func (s *Service) serveLeftovers(ctx context.Context, _ *rpc.Empty) (*Progress, error) {
+	return s.serveMarked(ctx, new(Mark))
+}
+
+func (s *Service) serveMarked(ctx context.Context, within *Mark) (*Progress, error) {
 	count := s.Control.Homes().Count
 	groups := slices.DeleteFunc(s.Files.Groups(), func(g cluster.GroupID) bool { return int(g) >= count })
 	return s.sum(len(groups), func(i int) (*Progress, error) {
 		has, _ := s.Files.List(groups[i])
-		return route.Call(ctx, s.Control.Router(), groups[i], unneededMethod, &filesRequest{groups[i], slices.Concat(has.Sound, has.Damaged)})
+		return route.Call(ctx, s.Control.Router(), groups[i], unneededMethod, &filesRequest{groups[i], slices.Concat(has.Sound, has.Damaged), within.of(groups[i])})
 	})
 }
 
@@ -118,21 +130,7 @@ func (s *Service) serveUnneeded(ctx context.Context, req *filesRequest) (*Progre
 		return nil, err
 	}
 	t, files, now := s.Control.Topology(), g.State().FilesOf(cluster.SliceFile), s.Runtime.Wall().UnixNano()
-	var lastUpload uint64
-	for _, f := range files {
-		if f.Ref.Offloaded() {
-			lastUpload = max(lastUpload, f.Ref.ID.Job)
-		}
-	}
-	p := new(Progress)
-	for _, id := range req.Files {
-		i, listed := slices.BinarySearchFunc(files, id, func(f state.FileInfo, id cluster.FileID) int { return cluster.CompareFileIDs(f.Ref.ID, id) })
-		// The window of a slice that the group has forgotten is unknown, but an offloaded one can have replaced only an earlier one.
-		if listed && t.Offloads(files[i].Span().Last(), now) || !listed && id.Kind() == cluster.SliceFile && id.Job < lastUpload {
-			p.Leftovers++
-		}
-	}
-	return p, nil
+	return &Progress{Leftovers: leftovers(t, files, req.Files, req.Within, now)}, nil
 }
 
 // Standing reads the ledger of the store in use. It fails if the cluster cannot upload there, and otherwise reports whether
