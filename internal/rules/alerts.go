@@ -84,6 +84,7 @@ type finding struct {
 	partial, known bool
 	// What follows for its alert, which has no device if there is none.
 	holding rule.Holding
+	expiry  *expiry
 }
 
 func (a *alerting) evaluate(ctx context.Context, batch []job) error {
@@ -228,7 +229,7 @@ func (a *alerting) episodesOf(f *finding) (res result, mayDiffer bool) {
 		res.source.From = f.spans[0].From
 	}
 	res.points, res.episodes = a.transitions(f.spans, res.source), f.spans
-	isExplained := goesOn && a.isEpisodeOn(f.device, f.spans[0]) || a.older[f.device] || len(res.points) > 0 && res.points[0].T == f.From
+	isExplained := goesOn && a.isEpisodeOn(f.device, f.spans[0]) || a.older[f.device] && !a.leavesOnlyItsStart(f) || len(res.points) > 0 && res.points[0].T == f.From
 	isExplained = isExplained || f.holding.Open && f.holding.Until == 0 && len(f.spans) == 0 // its points have expired
 	if was.Open && was.Until == 0 && was.Since < res.source.From && !isExplained {           // it has ended by no change of points, but of the rule
 		res.points = slices.Insert(res.points, 0, chart.Point{T: f.From})
@@ -238,6 +239,12 @@ func (a *alerting) episodesOf(f *finding) (res result, mayDiffer bool) {
 	}
 	res.series = episodesOf(a.Name, f.device)
 	return res, true
+}
+
+// leavesOnlyItsStart reports whether an alert's device has no points left, and its episode may have a final start. Then no mark ends that.
+func (a *alerting) leavesOnlyItsStart(f *finding) bool {
+	hasLost := func(name series.Series) bool { return len(a.lostAtMost(name)) > 0 }
+	return a.was[f.device].Open && slices.ContainsFunc(a.sourcesOf(f.job), hasLost) && a.group.State.WatchedExtent(a.Name, f.device).Empty()
 }
 
 // reportHolding adds what has changed of a device's alert to the round's report. If it has closed, it did so at some time.

@@ -74,6 +74,7 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 			continue
 		}
 		s.of.doubt = timesOf(append(s.of.doubt, rule.Including(s.most.From, rule.Shift(last, r.lasting())).Meet(s.most)))
+		s.of.knownFrom = append(s.of.knownFrom, last)
 	}
 	for i := 0; i < len(results) && !r.Alert.IsSilence(); i++ {
 		r.addClosings(&results[i])
@@ -113,13 +114,30 @@ func (r *round) addClosings(res *result) {
 		return // it has outlasted its points, and ends with its alert
 	}
 	for _, kept := range timesOf(slices.Concat(res.final, res.doubt, res.afterAll)) {
-		t := kept.To
+		t := r.closingOf(res, kept)
 		goesOn := func(s rule.Span) bool { return s.From <= t && t <= s.To && r.isEpisode(s) }
 		at, isTaken := slices.BinarySearchFunc(res.points, t, func(p chart.Point, t int64) int { return cmp.Compare(p.T, t) })
 		if res.source.From <= t && t < res.source.To && !isTaken && !slices.ContainsFunc(res.episodes, goesOn) {
 			res.points, res.closings = slices.Insert(res.points, at, chart.Point{T: t}), append(res.closings, t)
 		}
 	}
+}
+
+// closingOf returns the end of some kept times, or an earlier one among them from which the condition is known not to hold.
+func (r *round) closingOf(res *result, kept rule.Span) int64 {
+	t := rule.Shift(kept.To, -r.lasting()-1)
+	if !slices.Contains(res.knownFrom, t) || res.final.has(t) {
+		return kept.To
+	}
+	if at := slices.IndexFunc(res.episodes, func(s rule.Span) bool { return s.From <= t && t < s.To }); at >= 0 {
+		return min(res.episodes[at].To, kept.To)
+	}
+	return t
+}
+
+// isLostAt reports whether a result of a job may be final at some time.
+func (r *round) isLostAt(j job, t int64) bool {
+	return slices.ContainsFunc(r.sourcesOf(j), func(name series.Series) bool { return finalTimes(r.lostAtMost(name), 0, r.lasting()).has(t) })
 }
 
 // unsparedGaps returns the times between and after a series' lost spans that meet a result's, and begin with no known value.
@@ -290,16 +308,16 @@ func (r *round) recallStarts(ctx context.Context, batch []job, found spans) (rec
 // recallOpenings does that for the findings whose start the last round did not have. An alert that was open keeps its start in any case.
 func (a *alerting) recallOpenings(ctx context.Context, findings []finding) error {
 	var batch []job
-	found := spans{}
+	found, goesOn := spans{}, map[series.Device]bool{}
 	for _, f := range findings {
-		if !f.known && len(f.spans) > 0 && f.spans[0].From < f.From {
-			batch, found[f.device] = append(batch, f.job), f.spans[:1]
+		if !f.known && len(f.spans) > 0 && (f.spans[0].From < f.From || a.isLostAt(f.job, f.spans[0].From)) {
+			batch, found[f.device], goesOn[f.device] = append(batch, f.job), f.spans[:1], f.spans[0].From < f.From
 		}
 	}
 	recalled, err := a.recallStarts(ctx, batch, found)
 	for i := range findings {
 		if f := &findings[i]; recalled[f.device] {
-			if was := a.was[f.device]; was.Device != "" && was.Until == 0 {
+			if was := a.was[f.device]; was.Device != "" && was.Until == 0 && goesOn[f.device] {
 				f.spans[0].From = min(f.spans[0].From, was.Since)
 			}
 			f.partial = false

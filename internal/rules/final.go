@@ -29,6 +29,8 @@ type finality struct {
 	sent times
 	// Where final times end and no episode goes on, a stored one that is still open gets its end.
 	closings []int64
+	// knownFrom has the points that end a doubt. That lasts on for as long as the condition must hold.
+	knownFrom []int64
 }
 
 // times are ascending spans that do not touch.

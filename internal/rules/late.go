@@ -68,12 +68,18 @@ func (a *alerting) newestLate(device series.Device) int64 {
 
 // awaitLatePoints keeps or opens the alerts of those findings that have no episode at the horizon, but that no point has ended.
 func (a *alerting) awaitLatePoints(ctx context.Context, findings []finding) error {
+	if a.patient == nil {
+		return nil
+	}
+	if err := a.findExpired(ctx, findings); err != nil {
+		return err
+	}
 	var (
 		waiting []*finding
 		batch   []job
 	)
 	for i := range findings {
-		if f := &findings[i]; a.patient != nil && !f.holding.Open && (a.mayStayOpen(f) || a.mayOpenLate(f)) {
+		if f := &findings[i]; !f.holding.Open && (a.mayStayOpen(f) || a.mayOpenLate(f)) {
 			waiting, batch = append(waiting, f), append(batch, f.job)
 		}
 	}
@@ -98,7 +104,8 @@ func (a *alerting) awaitLatePoints(ctx context.Context, findings []finding) erro
 		was, unended := a.was[f.device], int64(math.MaxInt64) // since when no point has ended the condition
 		if own := found.holding[f.device]; len(own) > 0 && own[len(own)-1].To == a.horizon {
 			unended = own[len(own)-1].From
-		} else if was.Open && len(found.failing[f.device]) == 0 && a.hasExpired(was, a.horizon-by) {
+		}
+		if was.Open && len(found.failing[f.device]) == 0 && a.hasExpired(f, a.horizon-by, unended) {
 			unended = math.MinInt64
 		}
 		if late, isDue := a.lateHolding(f, unended, newest); isDue {
@@ -119,7 +126,8 @@ func (a *alerting) awaitLatePoints(ctx context.Context, findings []finding) erro
 // mayStayOpen is false if the span of an open alert has turned out to be too short, as after a correction or a change of the rule.
 func (a *alerting) mayStayOpen(f *finding) bool {
 	was := a.was[f.device]
-	return was.Open && (was.Until != 0 || len(f.spans) == 0 || f.spans[0].From >= f.From || a.isEpisode(f.spans[0]))
+	return was.Open && (was.Until != 0 || len(f.spans) == 0 || f.spans[0].From >= f.From || a.isEpisode(f.spans[0]) ||
+		a.hasExpired(f, math.MinInt64, f.spans[0].From))
 }
 
 func (a *alerting) mayOpenLate(f *finding) bool {
@@ -142,9 +150,35 @@ func (a *alerting) lateHolding(f *finding, unended int64, newest map[series.Seri
 	return rule.Holding{Device: f.device, Since: last.From, Open: true, Partial: n == 0 && f.partial, Until: last.To}, wasDue && unended < last.To
 }
 
-// hasExpired reports whether all points of an open alert's device are lost, although their values would have held past some time.
-func (a *alerting) hasExpired(was rule.Holding, past int64) bool {
-	last, has := a.group.State.LastLost(a.Name, was.Device)
-	return has && last >= was.Since && a.group.State.WatchedExtent(a.Name, was.Device).Empty() &&
-		(a.longestHold() == 0 || rule.Shift(last, a.longestHold()) > past)
+// expiry is what is left of a device that has lost points since its alert opened.
+type expiry struct{ lastLost, firstLeft int64 }
+
+// findExpired notes that for the findings whose alerts may close.
+func (a *alerting) findExpired(ctx context.Context, findings []finding) error {
+	var (
+		expired []*finding
+		batch   []job
+	)
+	for i := range findings {
+		if f, was := &findings[i], a.was[findings[i].device]; was.Open && !f.holding.Open {
+			if last, has := a.group.State.LastLost(a.Name, f.device); has && last >= was.Since {
+				f.expiry, expired, batch = &expiry{last, math.MaxInt64}, append(expired, f), append(batch, f.job)
+			}
+		}
+	}
+	firsts, err := a.ends(ctx, seriesOf(batch), rule.Span{From: math.MinInt64, To: a.horizon}, chart.First)
+	for _, f := range expired {
+		for _, name := range seriesOf([]job{f.job}) {
+			if t, has := firsts[name]; has {
+				f.expiry.firstLeft = min(f.expiry.firstLeft, t)
+			}
+		}
+	}
+	return err
+}
+
+// hasExpired reports whether all points of a finding's device before one time are lost, although their values would have held
+// past another.
+func (a *alerting) hasExpired(f *finding, past, before int64) bool {
+	return f.expiry != nil && f.expiry.firstLeft >= before && (a.longestHold() == 0 || rule.Shift(f.expiry.lastLost, a.longestHold()) > past)
 }

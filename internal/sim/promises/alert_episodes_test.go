@@ -1,11 +1,15 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -80,5 +84,97 @@ func TestEpisodesFollowTheirPointsWhereNoLossWasRecorded(t *testing.T) {
 			r.applyRules(hotRule)
 			r.settlesAt("hot", map[int64]float64{modelHour(0): 1, modelHour(3): 0, modelHour(6): 1, modelHour(9): 0, modelHour(21): 1, modelHour(36): 0})
 		})
+	})
+}
+
+// A turbine has died while hot, and its points have expired. It returns hot, or sends a late cold point, or is deleted.
+func TestAnAlertThatHasOutlastedItsPointsEndsAsItWouldHave(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			r.put("a", 0, modelHour(0), time.Hour, 9, 9)
+			r.applyRules(strings.Replace(hotRule, "20s", "3h", 1))
+			r.settlesAt("hot", map[int64]float64{modelHour(0): 1})
+			r.keepFromHour(8)
+			r.Must(r.keepsFiring(3 * time.Minute))
+			switch seed % 3 {
+			case 0:
+				r.put("a", 0, r.wall(), 0, 9)
+				r.Must(r.keepsFiring(time.Minute))
+				return
+			case 1:
+				r.put("a", 0, modelHour(20), time.Hour, 0, 0, 0, 0, 0)
+				r.settlesAt("hot", map[int64]float64{modelHour(0): 1, modelHour(20): 0})
+			case 2:
+				r.put("a", 0, modelHour(20), time.Hour, 9, 9)
+				r.Sleep(time.Minute)
+				r.deleteAll(chart.Deletion{Selectors: []string{"a"}})
+			}
+			r.Await(time.Minute, r.isFiring())
+			r.Sleep(time.Minute)
+			all, err := r.timelines("hot")
+			if state, _ := heldAt(all[episodesOf("hot", 0)], r.wall()); err != nil || state != 0 {
+				r.World.Failf("the episodes are %v, %v", all, err)
+			}
+		})
+	})
+}
+
+func TestAnAlertThatIsOlderThanRetentionOutlastsARestore(t *testing.T) {
+	var broken error
+	besideBackup(t, func(h *storeHistory, r *rig) {
+		r.put("power", 0, secondsIn(-7200), 0, 1)
+		r.applyRules(silenceRule("1m"))
+		r.Await(time.Minute, r.hasPoints("silent", map[int64]float64{secondsIn(-7200) + 1: 1}))
+		r.Must(r.changeRules(r.Any(), admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: time.Hour}}))
+		r.Sleep(3 * time.Minute)
+		r.Must(r.isFiring("silent P0")())
+		h.backUp(r, false)
+	}, func(_ storeHistory, r *rig) {
+		r.expect(true, backups.Request{Action: backups.Restore})
+		r.Sleep(2 * time.Minute)
+		broken = r.isFiring("silent P0")()
+	})
+	knownbug.Expect(t, "restore_drops_alert_older_than_retention", broken, `Alertmanager has \[\], want \["silent P0"\]`)
+}
+
+// While a new leader is in doubt, its rounds go over times whose points expire meanwhile.
+func TestElectionsUnderAShortRetentionEndNoEpisodeEarly(t *testing.T) {
+	t.Parallel()
+	onTwoSeeds(t, oneGroupOnThree, func(r *rig) error {
+		const turbines = 12
+		r.applyRules(strings.Replace(hotRule, "20s", "4s", 1))
+		r.keepPlant(14 * time.Second)
+		r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
+		sent, since, want := 0, map[int]int64{}, timelines{}
+		send := func(isHot func(turbine int) bool) {
+			var b batch.Builder
+			now := r.wall()
+			for turbine := range turbines {
+				v, began := 0.0, since[turbine]
+				if isHot(turbine) {
+					v, since[turbine] = 9, cmp.Or(began, now)
+				} else if since[turbine] = 0; began != 0 && now-began >= int64(4*time.Second) {
+					want.set(episodesOf("hot", turbine), began, 1)
+					want.set(episodesOf("hot", turbine), now, 0)
+				}
+				b.AddColumn(plant("plant", turbine), "a", []int64{now}, []float64{v}, 0)
+			}
+			r.Await(time.Minute, func() error { return r.writeBuilt(&b) })
+		}
+		for range 3 {
+			leader := r.leaderOf(0)
+			leader.Kill()
+			leader.Start()
+			for range 25 {
+				send(func(turbine int) bool { return (sent+turbine)%12 < 8 })
+				sent++
+				r.Sleep(time.Second)
+			}
+		}
+		send(func(int) bool { return false })
+		r.Sleep(time.Minute)
+		all, err := r.timelines("hot")
+		return cmp.Or(err, all.differFrom(want))
 	})
 }
