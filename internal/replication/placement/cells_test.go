@@ -109,8 +109,9 @@ func TestNoNodeOfACellHoldsAWholeSeriesInUnevenDomains(t *testing.T) {
 func TestADeadNodesCopiesGoAllOverTheCluster(t *testing.T) {
 	for _, c := range []struct {
 		version         cluster.Version
+		windows         int64 // with stripes, until each domain has had the third copies
 		takers, senders int
-	}{{cluster.Version7, 20, 4}, {cluster.NewestVersion, 26, 8}} {
+	}{{cluster.Version7, testWindows, 20, 4}, {cluster.NewestVersion, 2 * cluster.SpanStep * cluster.Copies, 26, 8}} {
 		top := placedLayout(96, 3)
 		top.ClusterVersion = c.version
 		before := NewHolders(top)
@@ -120,7 +121,7 @@ func TestADeadNodesCopiesGoAllOverTheCluster(t *testing.T) {
 		checkCells(t, top, false)
 		after, takers, senders := NewHolders(top), []cluster.NodeID{}, []cluster.NodeID{}
 		for _, g := range top.GroupIDs()[1:] {
-			for w := range int64(testWindows) {
+			for w := range c.windows {
 				for stripe, was := range setsOf(before, g, w) {
 					now := after.OfStripe(g, w, cluster.Stripe(stripe))
 					if gained := except(now, was); len(gained) > 1 || len(gained) > 0 && !slices.Contains(was, 21) {

@@ -94,7 +94,12 @@ func (h *Holders) inStripe(at place) []cluster.NodeID {
 	if h.onReturn != nil {
 		far = h.onReturn.byRule(at)
 	}
-	return h.take(without(own, third), slices.Concat(h.exceptions[at], far, []cluster.NodeID{third}))
+	holders := h.take(without(own, third), slices.Concat(h.exceptions[at], far))
+	lost := func(n cluster.NodeID) bool { return !h.active[n] && !slices.Contains(halves[0], n) && h.fits(holders, n) }
+	if len(holders) < len(own) && slices.ContainsFunc(far, lost) { // its copies go all over the cluster
+		return h.withStandIns(at, holders)
+	}
+	return h.take(holders, []cluster.NodeID{third})
 }
 
 // exceptedBeside returns the nodes to which exceptions give the spans before and after a place.

@@ -291,7 +291,7 @@ func (h *Holders) withStandIns(at place, wanted []cluster.NodeID) []cluster.Node
 		return chosen
 	}
 	h.split.Do(h.drawSides)
-	side, seed := sideInCell(at), hash(uint64(at.group), uint64(at.window))
+	side, seed := sideInCell(at), hash(uint64(at.group), uint64(at.window))+uint64(at.stripe)
 	opposite, outside := sidesInCell(h.cells, h.domain, at.group, h.away[at])[1-side], rank(h.sides[at.group][side], seed, len(h.nodes))
 	if h.striping {
 		ours, theirs := h.reach(at.group, side), h.reach(at.group, 1-side)
