@@ -14,3 +14,4 @@ mutant alerts-moved-close rules/notify.go 'homes.Of(e.Device) != g.Group' 'false
 mutant alerts-definition rules/silence.go 'cmp.Or(r.Defined, r.Changed)' 'math.MinInt64' "${in[@]}" TestASilenceOutlastsItsDefinition
 mutant alerts-intact rules/silence.go 'rule.Shift(from[device], 1)' 'math.MinInt64' "${in[@]}" TestASilenceOutlastsItsDefinition
 mutant alerts-orphans rules/episodes.go 'append(slices.Clone(s.of.doubt), s.episode)' 's.of.doubt' "${in[@]}" TestEpisodesFollowTheirPointsWhereNoLoss
+mutant alerts-spared storage/state/spared.go 's.markValue(r, value.T)' '' "${in[@]}" TestEpisodesComeBackWithARestored

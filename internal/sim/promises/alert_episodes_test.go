@@ -178,3 +178,19 @@ func TestElectionsUnderAShortRetentionEndNoEpisodeEarly(t *testing.T) {
 		return cmp.Or(err, all.differFrom(want))
 	})
 }
+
+func TestEpisodesComeBackWithARestoredSparedValue(t *testing.T) {
+	withRulesOnThree(t, func(r *rig) {
+		want := map[int64]float64{modelHour(11): 1, modelHour(12): 0}
+		r.put("b", 0, modelHour(0), 0, 5)
+		r.put("a", 0, modelHour(10), time.Hour, 0, 9, 0)
+		r.applyRules(strings.Replace(hotRule, "a > 5", "a > b", 1))
+		r.keepFromHour(8)
+		r.settlesAt("hot", want)
+		r.expect(true, backups.Request{Action: backups.Create})
+		r.deleteAll(chart.Deletion{Selectors: []string{"b"}})
+		r.settlesAt("hot", nil)
+		r.expect(true, backups.Request{Action: backups.Restore, Selectors: []string{"b"}})
+		r.settlesAt("hot", want)
+	})
+}

@@ -295,6 +295,7 @@ func valuesIn(given []retention.Spared) (values retention.Values) {
 
 func (s *State) addValue(r *record, value retention.Value) {
 	s.setLogged(r, s.loggedWith(r, value))
+	s.markValue(r, value.T)
 	if s.doubtValues(r); s.keepsLosses() && !series.IsStale(r.name) {
 		s.setLost(r, s.lostNow(r).With(retention.Spans{{First: value.T, Last: value.T}}))
 	}

@@ -43,6 +43,15 @@ func (w *watch) giveSilences(device series.Device) {
 	}
 }
 
+// markValue follows a spared value that comes from elsewhere, or may be erased. It has no point, but conditions rest on it.
+func (s *State) markValue(r *record, t int64) {
+	for _, w := range s.watches.all {
+		if w.spec.IsCurrent() && w.spec.Every == 0 && !w.spec.Silence && t < w.horizon && w.reads(r) && !s.isArriving(r.device.key) {
+			w.fresh.Add(r.device.key, rule.Including(t, t))
+		}
+	}
+}
+
 // HasRecord reports whether a series is in the index, or has left a record of lost spans under its own name.
 func (s *State) HasRecord(name series.Series) bool {
 	s.mu.RLock()

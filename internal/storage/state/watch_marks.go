@@ -122,6 +122,7 @@ func (s *State) markErasure(r *record, first, last int64) {
 	}
 	if first < r.keepFrom && s.maySpare(r) {
 		s.noteUntold(r)
+		s.markValue(r, min(last, r.keepFrom-1))
 	}
 }
 
