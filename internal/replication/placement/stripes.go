@@ -95,7 +95,9 @@ func (h *Holders) inStripe(at place) []cluster.NodeID {
 		far = h.onReturn.byRule(at)
 	}
 	holders := h.take(without(own, third), slices.Concat(h.exceptions[at], far))
-	lost := func(n cluster.NodeID) bool { return !h.active[n] && !slices.Contains(halves[0], n) && h.fits(holders, n) }
+	lost := func(n cluster.NodeID) bool {
+		return !h.active[n] && !slices.Contains(halves[0], n) && h.fits(holders, n)
+	}
 	if len(holders) < len(own) && slices.ContainsFunc(far, lost) { // its copies go all over the cluster
 		return h.withStandIns(at, holders)
 	}

@@ -13,7 +13,7 @@ import (
 // A function or an interface that a caller hands in could end up running under the lock.
 func TestCallersHandInNoCode(t *testing.T) {
 	allowed := []string{
-		"EachUnsealed", "Selection.Visit", "Selection.Pause", "Devices", "PlanDelete", "Selection.Fetch", "Selection.HavePoints", "State.Fetch", // these let go of the lock first
+		"EachUnsealed", "Selection.Visit", "Selection.Pause", "Devices", "PlanDelete", "PlanForgotten", "Selection.Fetch", "Selection.HavePoints", "State.Fetch", // these let go of the lock first
 		"State.Clock",                       // it is read before the lock is taken
 		"FileCost.Runs", "Encode", "Brings", // the code is this package's
 		"Spell", // of Lookups, which has no lock
