@@ -123,6 +123,7 @@ type Question struct {
 	Coverage, Merged bool
 
 	Spared map[series.Series]chart.Point // see LearnSpared
+	stops  map[series.Series]int64
 
 	BeforeVersion8 bool // see GoesBy
 }

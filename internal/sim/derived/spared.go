@@ -22,7 +22,7 @@ var ErrWrongSpared = errors.New("wrong spared value")
 
 // LearnSpared finds the numbers that the question's fields have spared before a time. ask must go to the snapshot of the raw points.
 func (q *Question) LearnSpared(raw []chart.Line, before int64, ask func(*Question) (Answer, error)) error {
-	q.Spared = map[series.Series]chart.Point{}
+	q.Spared, q.stops = map[series.Series]chart.Point{}, map[series.Series]int64{}
 	all := signalsOf(raw)
 	for _, field := range slices.Compact(slices.Sorted(slices.Values(q.Fields[:]))) {
 		states, err := ask(&Question{
@@ -33,6 +33,9 @@ func (q *Question) LearnSpared(raw []chart.Line, before int64, ask func(*Questio
 		}
 		for _, s := range slices.SortedFunc(maps.Keys(states), series.Compare) {
 			if err := q.learnSparedOf(s, states[s], all[s].T); err != nil {
+				return err
+			}
+			if err := q.learnStopOf(s, field, all[s].T, ask); err != nil {
 				return err
 			}
 		}
@@ -58,6 +61,22 @@ func (q *Question) learnSparedOf(s series.Series, states map[string][]int64, poi
 	return nil
 }
 
+// learnStopOf is for points that were stored before a spared value, once a longer rule had made room. The last of them
+// holds no value if it lies among expired ones. No other may end so.
+func (q *Question) learnStopOf(s series.Series, field string, points []int64, ask func(*Question) (Answer, error)) error {
+	spared, has := q.Spared[s]
+	earlier, _ := slices.BinarySearch(points, spared.T)
+	if !has || earlier == 0 {
+		return nil
+	}
+	last := points[earlier-1]
+	states, err := ask(&Question{Kind: States, Stored: true, Devices: q.Devices, Fields: [3]string{field}, Start: last, End: spared.T, Hold: spared.T - last})
+	if err == nil && spared.T > last+1 && slices.Equal(states[s]["end"], []int64{last + 1}) {
+		q.stops[s] = last + 1
+	}
+	return err
+}
+
 // signals returns those of some raw points and the spared values.
 func (q *Question) signals(raw []chart.Line) signals {
 	all := signalsOf(raw)
@@ -66,6 +85,9 @@ func (q *Question) signals(raw []chart.Line) signals {
 		at, _ := slices.BinarySearch(s.T, spared.T)
 		s.T, s.V = slices.Insert(slices.Clone(s.T), at, spared.T), slices.Insert(slices.Clone(s.V), at, spared.V)
 		s.Expired = []int64{spared.T}
+		if stop, has := q.stops[name]; has {
+			s.Stops = slices.Sorted(slices.Values(append(slices.Clone(s.Stops), stop)))
+		}
 		all[name] = s
 	}
 	return all
