@@ -29,4 +29,4 @@ The tester then found that the third copy of a fast field still took tasks, and 
 | Copies that move at the rise to version 8 | None | Two thirds | Two ninths |
 
 **Tests.** `TestTwoNodesHaveAllOfASpanDuringABackfill`, and `checkStripes` for each layout, with lost nodes and exceptions. `TestABurstOnOneFarmsHistoryIsSharedByThreeCells` now requires 85 boards a second, and keeps its 110 as an [expected failure](farm_burst_queues_in_its_cell.md).
-`TestADeadNodesCopiesGoAllOverTheCluster` now looks at 24 windows, and not 13, so that the dead node has had third copies. While it is only an anchor, 18 nodes take its copies, where 20 do without stripes.
+Two more bounds of the first design are [no longer met](anchors_spread_less_evenly.md).

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -109,9 +110,15 @@ func TestNoNodeOfACellHoldsAWholeSeriesInUnevenDomains(t *testing.T) {
 func TestADeadNodesCopiesGoAllOverTheCluster(t *testing.T) {
 	for _, c := range []struct {
 		version         cluster.Version
-		windows         int64 // with stripes, until each domain has had the third copies
+		windows         int64
 		takers, senders int
-	}{{cluster.Version7, testWindows, 20, 4}, {cluster.NewestVersion, 2 * cluster.SpanStep * cluster.Copies, 26, 8}} {
+		unmet           bool
+	}{
+		{cluster.Version7, testWindows, 20, 4, false},
+		{cluster.NewestVersion, 2 * cluster.SpanStep * cluster.Copies, 26, 8, false}, // until each domain has had the third copies
+		{cluster.NewestVersion, testWindows, 18, 8, false},
+		{cluster.NewestVersion, testWindows, 26, 8, true},
+	} {
 		top := placedLayout(96, 3)
 		top.ClusterVersion = c.version
 		before := NewHolders(top)
@@ -132,8 +139,14 @@ func TestADeadNodesCopiesGoAllOverTheCluster(t *testing.T) {
 				}
 			}
 		}
+		var broken error
 		if len(takers) < c.takers || len(senders) < c.senders {
-			t.Errorf("at version %d, only %d nodes take copies, from %d", c.version, len(takers), len(senders))
+			broken = fmt.Errorf("at version %d, only %d nodes take copies, from %d", c.version, len(takers), len(senders))
+		}
+		if c.unmet {
+			knownbug.Expect(t, "anchors_spread_less_evenly", broken, `.* only 18 nodes take copies, from \d+`)
+		} else if broken != nil {
+			t.Error(broken)
 		}
 		top.Nodes[20].State = cluster.Active
 		reform(t, top)

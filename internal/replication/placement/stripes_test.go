@@ -2,10 +2,12 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -62,10 +64,15 @@ func TestTwoSpansOfAGroupLieOnThreeCells(t *testing.T) {
 				copies[n] += float64(c.nodes) / float64(len(top.Groups)*len(stripes)*cluster.Copies)
 			}
 		}
-		for n, share := range copies {
-			if even := c.nodes%6 == 0; even && c.domains != 4 && share > 1.001 || even && share > tooFull || share > 1.3 { // of four domains, a trio lacks one
-				t.Fatalf("%+v: node %d has %.2f times the mean", c, n, share)
-			}
+		var uneven error
+		most := slices.Max(slices.Collect(maps.Values(copies)))
+		if c.nodes%6 == 0 && most > 1.001 || most > 1.3 {
+			uneven = fmt.Errorf("%+v: a node has %.2f times the mean", c, most)
+		}
+		if c.domains == 4 { // a trio lacks one of those
+			knownbug.Expect(t, "anchors_spread_less_evenly", uneven, `.* has 1\.1[01] times the mean`)
+		} else if uneven != nil {
+			t.Error(uneven)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // A dense farm's windows are hours, and its slices are full with about 64 series.
@@ -120,14 +121,15 @@ func TestTwoNodesHaveAllOfASpanDuringABackfill(t *testing.T) {
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulateDenseFarms(seed, cluster.NewestVersion, func(r *rig, farm int) {
 			group := r.topology.Homes().Of(series.NewDevice(map[string]string{"farm": fmt.Sprint(farm)}))
-			replica, striped := r.running[r.Machines[r.topology.Groups[group].Replicas[0]-1].Process], false
+			replica, striped, overlaps := r.running[r.Machines[r.topology.Groups[group].Replicas[0]-1].Process], false, false
 			check := func() {
 				list, _ := replica.Home.LocalFiles(group, math.MaxUint64)
 				anchors := map[cluster.Span][]cluster.NodeID{}
-				for _, f := range list.Files {
-					if !f.Live || f.Ref.ID.Kind() != cluster.SliceFile {
-						continue
-					}
+				live := slices.DeleteFunc(list.Files, func(f state.FileInfo) bool { return !f.Live || f.Ref.ID.Kind() != cluster.SliceFile })
+				for i, f := range live {
+					overlaps = overlaps || slices.ContainsFunc(live[:i], func(other state.FileInfo) bool {
+						return other.Extent.First <= f.Extent.Last && f.Extent.First <= other.Extent.Last && other.Extent.FirstSeries == f.Extent.FirstSeries
+					})
 					span := cluster.SpanAround(f.Window, cluster.SpanStep)
 					if anchors[span] == nil {
 						anchors[span] = slices.Clone(f.Ref.Holders)
@@ -147,8 +149,8 @@ func TestTwoNodesHaveAllOfASpanDuringABackfill(t *testing.T) {
 				r.Sleep(100 * time.Millisecond)
 				check()
 			}
-			if !striped {
-				r.World.Failf("no slice lay by its stripe")
+			if !striped || !overlaps {
+				r.World.Failf("some slice lay by its stripe: %v; some overlapped: %v", striped, overlaps)
 			}
 		})
 	})

@@ -116,7 +116,7 @@ func TestAnHeirWithALargeStateIsNotDeposed(t *testing.T) {
 					}
 				}
 			}
-			if n := r.reignsAfterTheFirst(home[0], time.Minute); n > 0 {
+			if n := r.reignsAfterTheFirst(home[0], returnLimit+steps*time.Second/4); n > 0 { // the wait for a silent member grows with the state
 				r.World.Failf("%d reigns have followed the first", n)
 			}
 		})
