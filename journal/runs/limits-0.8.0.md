@@ -1,0 +1,71 @@
+# Runs beside the fixes to limits, SQL and alerts in release 0.8.0
+
+All testers were models that had not written the code. Up to eight builders and testers shared 32 cores, of which the host withheld up to a third. So the checks below ran on several commits, and few had cores of their own.
+
+## The main job
+
+`wholejob --size host --periods healthy,paused,woken,killed` ran three times in turn, on a quiet machine of its own. No request failed, and all 3,302 checked series were exact. Most of the fixes came after `36e88e30`.
+
+| ms; for dashboards, the p99 of the worst class | `357f716c` | `36e88e30` |
+|---|---|---|
+| Healthy | 130, 200, 280 | 180, 210, 200 |
+| A node paused | 640, 330, 400 | 170, 410, 320 |
+| It wakes | 490, 240, 340 | 250, 470, 360 |
+| A node killed | 230, 300, 500 | 150, 280, 350 |
+| Posts' median | 78 to 84 | 37 to 54 |
+| Posts' p99, healthy | 240, 170, 190 | 190, 170, 160 |
+| CPU-seconds of the run | 1,511 to 1,516 | 1,595 to 1,692 |
+
+The dashboards' waits overlap, so they show neither a gain nor a loss.
+
+## The scripts
+
+| Scripts | Commit | Passed | Failed |
+|---|---|---|---|
+| 94 of the faults of 0.7.0 | `6a9ea3ae` | 93 | [The post in doubt](../bugs/post_in_doubt_undoes_delete.md) |
+| 268 of earlier releases | `ab1359ee` and `6a9ea3ae` | 262 | The six that [failed before](release-0.7.0.md#the-scripts-of-bugs-and-faults). Three more were first run from the wrong directory |
+
+Only those of the day's fixes ran with `--control` too.
+
+## The independent history check
+
+Of 16 runs, 7 were clean. None showed a lost point or a wrong chart of the system's.
+
+| Runs | What | Result |
+|---|---|---|
+| 7 | Losses of power, failing and full disks, changes of leader, an upgrade with offloading, a placed cluster that grows, a standby, backups | Clean |
+| 4 | Upgrades, growth to 18 nodes, a standby | **Failed** requests and late statistics, beside other work on the same cores. Quieter runs of the same kinds were clean, but none grew to 18 |
+| 2 | Disks and leaders; backups | **Failed** by the checker, which lacked the new rule for alerts' holds, and the new flag of `restore`. They also had late statistics, and one had failed requests |
+| 2 | Wide lines | **Failed.** One had four charts refused during kills. The other passed 13 GB, and its record is unchecked |
+| 1 | Leaders stopped in turn | **Failed.** One alert for silence opened over 20 s late. That is not traced |
+
+## Upgrades, at `11fe40ee`
+
+| Run | From 0.7.0 | From 0.6.1 |
+|---|---|---|
+| Under load, on three cores that other tests shared | **86 requests failed** | **3,608 failed** |
+| Another seed at a third of the load, and a third seed with the cores to itself | Passed | Passed |
+| Up, back and up again, with backups, deletes and renames | Passed | Passed |
+| Backups of four stages, restored by both releases | As documented | As documented |
+
+The failed seed was not run again.
+
+## The soak, at `11fe40ee`
+
+**It failed, and was stopped after 19 of its 24 rounds.** Builds took its cores' idle time. Requests failed in seven rounds, all while the machine was most crowded, and no answer was wrong.
+Resident memory rose from 518 MiB in round 8 to 587 in round 15, and was 586 in round 19. The two [causes](../bugs/state_keeps_its_longest_column.md) of [growth](../bugs/short_copies_pass_their_cache.md) that were found were fixed after that commit.
+
+## Leads that are not traced
+
+- A rename or a delete by labels beside an open alert can leave a stray 0 under the old name. A device whose points have all expired keeps its alert under its old name.
+- With a hold that is longer than the retention, expiry ends a dead device's episode.
+- Undoing the delete of a whole device once lost 13 points of episodes, before [a likely cause](../bugs/restored_spared_value_brings_no_episodes.md) was fixed.
+- With a retention of 30 s and faults, an alert that waited for late points once resolved.
+- After an override, the rule of a token whose revocation was lost runs again.
+- A chart can get `overloaded`, with no ranges, before its gateway has judged paused nodes to be down.
+
+## Full runs of CI
+
+| Commit | Result |
+|---|---|
+| `44743837` | **Failed,** beside eight builders and testers. Lint and four tests had faults, since fixed. Most requests failed in the race check, which is put down to starved cores |
