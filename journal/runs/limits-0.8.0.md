@@ -22,7 +22,7 @@ The dashboards' waits overlap, so they show neither a gain nor a loss.
 
 | Scripts | Commit | Passed | Failed |
 |---|---|---|---|
-| 94 of the faults of 0.7.0 | `6a9ea3ae` | 93 | [The post in doubt](../bugs/post_in_doubt_undoes_delete.md) |
+| 94 of the faults of 0.7.0 | `6a9ea3ae`, and again `4d40d2f6` | 93 | [The post in doubt](../bugs/post_in_doubt_undoes_delete.md) |
 | 268 of earlier releases | `ab1359ee` and `6a9ea3ae` | 262 | The six that [failed before](release-0.7.0.md#the-scripts-of-bugs-and-faults). Three more were first run from the wrong directory |
 
 Only those of the day's fixes ran with `--control` too.
@@ -58,7 +58,6 @@ Resident memory rose from 518 MiB in round 8 to 587 in round 15, and was 586 in 
 ## Leads that are not traced
 
 - A rename or a delete by labels beside an open alert can leave a stray 0 under the old name. A device whose points have all expired keeps its alert under its old name.
-- With a hold that is longer than the retention, expiry ends a dead device's episode.
 - Undoing the delete of a whole device once lost 13 points of episodes, before [a likely cause](../bugs/restored_spared_value_brings_no_episodes.md) was fixed.
 - With a retention of 30 s and faults, an alert that waited for late points once resolved.
 - After an override, the rule of a token whose revocation was lost runs again.
