@@ -13,5 +13,6 @@
 | `TestLinesBesideLatePointsDeletesAndOffloading`: f30d3572 | A delete's cost was no longer bounded for the field that leads a clock | Restored | `TestADeleteInTheFirstFieldCostsNoSecondClock` allows one leaf. The old bound was half of what sharing saves |
 | Two tests of [posts in a pause](runs/new-seeds-0.7.0.md) | The post's connection now closes before the delete | As strict as the promise, which is itself narrower than in 0.6.1 | It stands. The kernel records the same for a correction, so to drop [such a post](posts-in-doubt.md) would lose writes. `TestAPostWhoseTLSCloseComesAfterADeleteIsStoredInDoubt` has the dropped case |
 | `TestAPointThatExpiresBehindALoggedValueEndsOneOfAnotherKind`: 71e6ce10, after 0.7.0 | It no longer looked at the text | Weaker | Before and after the number is spared, a read must find both the text and the number that ends it |
+| `TestDerivedSeriesUnderFaults`: 19f41a21, after 0.7.0 | The reference accepts that the last point before a spared value holds no value, and learns that from the system | Weaker, by that one point of a series | It stands for as long as [that bug](bugs/rename_to_longer_retention_keeps_ended_value.md) is open, which has an expected failure for the case |
 
-The second reader proposed the restorations of offloading, expiry and the last row, but has not read their code.
+The second reader proposed the restorations of offloading, expiry and the text. Another model read their code.

@@ -40,4 +40,4 @@ To be never wrong, it must let no reloaded point hold, so `states` over a restor
 | Let a value inside a span hold for its widest gap | Wrong values would last less long, but still show. Spans would need that number through every union and cut, and scans a hold that varies with time |
 | Keep the times of up to some thousand points | It only moves the limit, at kilobytes for each series. Up to 8 are kept now |
 
-**Tests.** Those in both files `spared_kept_time_test.go`. `TestAPointThatIsStoredAmongLostOnesEndsAtTheNext` is expected to fail.
+**Tests.** Those in both files `spared_kept_time_test.go`. `TestAPointThatIsStoredAmongLostOnesEndsAtTheNext` and `TestTheLastPointThatIsStoredAmongLostOnesHoldsUntilTheNext` are expected to fail.

@@ -29,12 +29,14 @@ Only those of the day's fixes ran with `--control` too.
 
 ## The independent history check
 
-Of 16 runs, 7 were clean. None showed a lost point or a wrong chart of the system's.
+At `4d40d2f6`, four runs had six or ten cores each, and all were clean. They checked 284,614 changes, with rules and SQL: a placed cluster that grew to 18 nodes, an upgrade from 0.7.0 with offloading, losses of power and full disks, and a standby with backups.
+
+Of 16 earlier runs, on three or four crowded cores, 7 were clean. None showed a lost point or a wrong chart of the system's.
 
 | Runs | What | Result |
 |---|---|---|
 | 7 | Losses of power, failing and full disks, changes of leader, an upgrade with offloading, a placed cluster that grows, a standby, backups | Clean |
-| 4 | Upgrades, growth to 18 nodes, a standby | **Failed** requests and late statistics, beside other work on the same cores. Quieter runs of the same kinds were clean, but none grew to 18 |
+| 4 | Upgrades, growth to 18 nodes, a standby | **Failed** requests and late statistics, beside other work on the same cores. Quieter runs of the same kinds were clean |
 | 2 | Disks and leaders; backups | **Failed** by the checker, which lacked the new rule for alerts' holds, and the new flag of `restore`. They also had late statistics, and one had failed requests |
 | 2 | Wide lines | **Failed.** One had four charts refused during kills. The other passed 13 GB, and its record is unchecked |
 | 1 | Leaders stopped in turn | **Failed.** One alert for silence opened over 20 s late. That is not traced |
@@ -55,6 +57,10 @@ The failed seed was not run again.
 **It failed, and was stopped after 19 of its 24 rounds.** Builds took its cores' idle time. Requests failed in seven rounds, all while the machine was most crowded, and no answer was wrong.
 Resident memory rose from 518 MiB in round 8 to 587 in round 15, and was 586 in round 19. The two [causes](../bugs/state_keeps_its_longest_column.md) of [growth](../bugs/short_copies_pass_their_cache.md) that were found were fixed after that commit.
 
+## The README, at `4d40d2f6`
+
+A fresh clone with an empty build cache built in 230 s on two cores that CI shared, and the commands of "Your own data" worked. The demo, the whole test command on two cores and an installed build were not run.
+
 ## Leads that are not traced
 
 - A rename or a delete by labels beside an open alert can leave a stray 0 under the old name. A device whose points have all expired keeps its alert under its old name.
@@ -68,3 +74,4 @@ Resident memory rose from 518 MiB in round 8 to 587 in round 15, and was 586 in 
 | Commit | Result |
 |---|---|
 | `44743837` | **Failed,** beside eight builders and testers. Lint and four tests had faults, since fixed. Most requests failed in the race check, which is put down to starved cores |
+| `19f41a21` | Passed, with the machine nearly to itself |

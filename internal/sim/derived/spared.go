@@ -62,7 +62,7 @@ func (q *Question) learnSparedOf(s series.Series, states map[string][]int64, poi
 }
 
 // learnStopOf is for points that were stored before a spared value, once a longer rule had made room. The last of them
-// holds no value if it lies among expired ones. No other may end so.
+// holds no value if it lies among expired ones, which is the open bug rename_to_longer_retention_keeps_ended_value. No other may end so.
 func (q *Question) learnStopOf(s series.Series, field string, points []int64, ask func(*Question) (Answer, error)) error {
 	spared, has := q.Spared[s]
 	earlier, _ := slices.BinarySearch(points, spared.T)

@@ -179,6 +179,22 @@ func TestAPointThatIsStoredAmongLostOnesEndsAtTheNext(t *testing.T) {
 	knownbug.Expect(t, "rename_to_longer_retention_keeps_ended_value", shown, regexp.QuoteMeta(older.Error()))
 }
 
+func TestTheLastPointThatIsStoredAmongLostOnesHoldsUntilTheNext(t *testing.T) {
+	t.Parallel()
+	var shown error
+	result := simulateShape(2, inOneWindow, func(r *rig) {
+		s := newSparing(r)
+		s.loseDenseFlags()(5, 6)
+		shown = s.hasStates(6, 9, flagState(6, spareSlot(7)))
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	line := func(end int64) []string { return []string{stateLine(fieldOf(0, "flag"), spareSlot(6), end, "6")} }
+	none := sameLines("the states of the slots 6 to 9", line(spareSlot(6)+1), line(spareSlot(7)))
+	knownbug.Expect(t, "rename_to_longer_retention_keeps_ended_value", shown, regexp.QuoteMeta(none.Error()))
+}
+
 func TestADeleteReachesTheLostPointsOfASeriesThatHasLeftTheIndex(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
