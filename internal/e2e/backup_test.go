@@ -117,6 +117,8 @@ func TestDamagedBackupNamesWhatItLacks(t *testing.T) {
 	to := "file://" + dir
 	want := s.fill(6, 70_000)
 	s.check(s.client.Seal(t.Context()))
+	// A recheck can upload again only the files that the cluster still has.
+	s.await("end of the rewrites", 2*time.Minute, func() bool { return !strings.Contains(s.shardline("status"), "still to be rewritten") })
 	s.shardline("backup", "--to", to)
 	again := s.shardline("backup", "--to", to)
 	s.wantText(again, "Uploaded 0 files")
