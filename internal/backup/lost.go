@@ -67,7 +67,8 @@ func (b *lossBook) add(all ...retention.Lost) {
 		}
 		known := b.named[lost.Series]
 		b.named[lost.Series] = retention.Lost{
-			Series: lost.Series, Spans: known.Spans.Union(lost.Spans), Undeleted: known.Undeleted.Union(lost.Undeleted), Sent: known.Sent.Union(lost.Sent),
+			Series: lost.Series, Spans: known.Spans.Union(lost.Spans), Undeleted: known.Undeleted.Union(lost.Undeleted),
+			Sent: known.Sent.Union(lost.Sent), Erased: known.Erased.Union(lost.Erased),
 		}
 	}
 }

@@ -72,6 +72,9 @@ func (r *round) leaveOutFinal(ctx context.Context, results []result) error {
 		}
 		lost = append(lost, retention.Lost{Series: end.series, Spans: spans})
 	}
+	if lost, err = r.withoutErased(ctx, lost); err != nil {
+		return err
+	}
 	return r.lose(ctx, lost)
 }
 
@@ -180,6 +183,7 @@ func (r *round) lose(ctx context.Context, lost []retention.Lost) error {
 }
 
 // dropRegained takes out of some lost spans the statistics that the feeding rule left out, and that a restore or a rename has since brought.
+// It takes them out of the record too, or deleting one would make its window final again.
 func (r *round) dropRegained(ctx context.Context, lost map[series.Series]retention.Spans) error {
 	if !r.catalog.Load().isFed(r.program) {
 		return nil
@@ -193,10 +197,15 @@ func (r *round) dropRegained(ctx context.Context, lost map[series.Series]retenti
 		}
 	}
 	points, err := r.nearest(ctx, r.caller, probes, chart.First)
+	regained := state.Bestow{Reclaims: true}
 	for i, p := range points {
 		if at := probes[i]; p != nil && p.T == at.t {
 			lost[at.series] = lost[at.series].Without(at.t, at.t)
+			regained.Lost = append(regained.Lost, retention.Lost{Series: at.series, Spans: retention.Spans{{First: at.t, Last: at.t}}})
 		}
 	}
-	return err
+	if err != nil || len(regained.Lost) == 0 || !r.spec.IsCurrent() {
+		return err
+	}
+	return r.Leaders.Bestow(ctx, regained, nil)
 }

@@ -128,6 +128,9 @@ func (r *round) recordSome(ctx context.Context, results []result) error {
 			added = append(added, res)
 		}
 	}
+	if err := r.noteErased(ctx, changed, stored); err != nil {
+		return err
+	}
 	if err := r.replace(ctx, changed, changes, snapshot); err != nil {
 		return err
 	}

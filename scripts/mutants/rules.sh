@@ -36,6 +36,11 @@ mutant rules-check-restored storage/state/watch.go 's.checkRestored(w)' 'clear(w
 mutant rules-chain-hold storage/state/watch_hold.go 'cutoff = s.awaitFeeders(w, r, cutoff)' '' "${chain[@]}"
 mutant rules-chain-new storage/state/watch_hold.go 'w.wait.isFed() && w.reads(r)' 'false' ./internal/sim/promises -run TestANewChainTakesHistory
 mutant rules-left-out rules/leftout.go 'return r.lose(ctx, lost)' 'return nil' ./internal/sim/promises -run TestAChainThatComesAfterExpiry
+mutant rules-erased storage/state/delete.go 's.noteErased(r, e.First, e.Last)' '' ./internal/sim/promises -run TestTheEndOfAChainFollowsADelete
+mutant rules-erased-by-rule rules/erased.go 'return r.lose(ctx, records)' 'return r.lose(ctx, records[:0])' ./internal/sim/promises -run TestTheEndOfAChainFollowsADelete
+mutant rules-erased-only rules/erased.go 'own.Less(record.Erased)' 'own.Less(own)' ./internal/sim/promises -run TestTheEndOfAChainKeepsAWindow
+mutant rules-erased-with-result rules/erased.go 'p != nil && p.T == probes[i].t' 'p == nil || p.T == probes[i].t' ./internal/sim/promises -run TestAChainStoresNoPartOfADeleted
+mutant rules-regained rules/leftout.go 'return r.Leaders.Bestow(ctx, regained, nil)' 'return nil' ./internal/sim/promises -run TestAChainStoresNoPartOfADeleted
 mutant rules-recall rules/episodes.go 'open[i].From = last.T' '_ = last' ./internal/sim/promises -run TestAnEpisodeKeepsItsEnd
 mutant rules-former-fields rules/final.go 'withText(r.formerFields())' 'withText(nil)' ./internal/sim/promises -run TestEpisodesStayFinalWhen
 mutant rules-other-windows rules/statistics.go 'r.horizon < r.Changed' 'false' ./internal/sim/promises -run TestOtherWindowsTakeThePlace

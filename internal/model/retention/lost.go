@@ -30,6 +30,8 @@ type Lost struct {
 	Rules []Rule
 	// Sent is no loss. It has the times at which clients wrote to a series of a rule's statistics, and the rule has not since.
 	Sent Spans
+	// Erased is no loss either. It has at least the times at which such a series has had statistics deleted or replaced.
+	Erased Spans
 }
 
 // MayHaveLost returns the record of a series that has been without one, from its cut-off and its spared value.
@@ -46,11 +48,12 @@ func MayHaveLost(name series.Series, keepFrom int64, spared Value) Lost {
 func (l Lost) Unnamed() bool { return l.Series == series.Series{} }
 
 // Empty reports whether the record says nothing.
-func (l Lost) Empty() bool { return len(l.Spans)+len(l.Rules)+len(l.Sent) == 0 }
+func (l Lost) Empty() bool { return len(l.Spans)+len(l.Rules)+len(l.Sent)+len(l.Erased) == 0 }
 
 // Within returns the part of the record in [first, last]. Rules stay as they are.
 func (l Lost) Within(first, last int64) Lost {
-	l.Spans, l.Undeleted, l.Sent = l.Spans.Within(first, last), l.Undeleted.Within(first, last), l.Sent.Within(first, last)
+	l.Spans, l.Undeleted = l.Spans.Within(first, last), l.Undeleted.Within(first, last)
+	l.Sent, l.Erased = l.Sent.Within(first, last), l.Erased.Within(first, last)
 	return l
 }
 
@@ -73,10 +76,13 @@ func (l Lost) WithUnread(part, run Span) Lost {
 	return l
 }
 
-// SameTimes reports whether two records have equal Spans, Undeleted and Sent.
+// SameTimes reports whether two records have equal Spans, Undeleted, Sent and Erased.
 func (l Lost) SameTimes(other Lost) bool {
-	return slices.Equal(l.Spans, other.Spans) && slices.Equal(l.Undeleted, other.Undeleted) && slices.Equal(l.Sent, other.Sent)
+	return slices.Equal(l.Spans, other.Spans) && slices.Equal(l.Undeleted, other.Undeleted) && slices.Equal(l.Sent, other.Sent) &&
+		slices.Equal(l.Erased, other.Erased)
 }
 
 // Sound reports whether all its spans are in order.
-func (l Lost) Sound() bool { return l.Spans.Sound() && l.Undeleted.Sound() && l.Sent.Sound() }
+func (l Lost) Sound() bool {
+	return l.Spans.Sound() && l.Undeleted.Sound() && l.Sent.Sound() && l.Erased.Sound()
+}

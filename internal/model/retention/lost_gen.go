@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Lost) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Series")
@@ -44,6 +44,13 @@ func (z *Lost) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendInt64(o, z.Sent[za0004].First)
 		o = msgp.AppendInt64(o, z.Sent[za0004].Last)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Erased)))
+	for za0005 := range z.Erased {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendInt64(o, z.Erased[za0005].First)
+		o = msgp.AppendInt64(o, z.Erased[za0005].Last)
 	}
 	return
 }
@@ -227,6 +234,53 @@ func (z *Lost) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erased")
+			return
+		}
+		if cap(z.Erased) >= int(zb0009) {
+			z.Erased = (z.Erased)[:zb0009]
+		} else {
+			z.Erased = make(Spans, zb0009)
+		}
+		for za0005 := range z.Erased {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Erased", za0005)
+				return
+			}
+			for zb0010 > 0 {
+				z.Erased[za0005].First, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Erased", za0005, "First")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.Erased[za0005].Last, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Erased", za0005, "Last")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -245,7 +299,7 @@ func (z *Lost) Msgsize() (s int) {
 	for za0003 := range z.Rules {
 		s += z.Rules[za0003].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Sent) * (12 + msgp.Int64Size + msgp.Int64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Sent) * (12 + msgp.Int64Size + msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Erased) * (12 + msgp.Int64Size + msgp.Int64Size))
 	return
 }
 

@@ -356,38 +356,6 @@ func TestALatePointReachesTheEndOfAChainWhoseMiddleHasExpired(t *testing.T) {
 	knownbug.Expect(t, "late_point_misses_end_of_chain", broken, "the sum is as it was")
 }
 
-// The first rule comes to those final windows before the second, and cannot tell that they once had statistics.
-func TestTheEndOfAChainFollowsADeleteOfItsFinalMiddle(t *testing.T) {
-	t.Parallel()
-	var broken error
-	result := simulate(1, []int{3}, func(r *rig) {
-		r.putHours(0, 48)
-		r.applyRules(chainRules)
-		r.settlesAt("a_sum_sum", sumsAt(longWindow, 0, 48))
-		r.keepFromHour(39)
-		r.Await(3*time.Minute, r.hasPoints("a", sumsAt(anHour, 39, 48)))
-		changed := strings.Replace(chainRules, "[sum]", "[sum, max]", 1)
-		first, rest, _ := strings.Cut(changed, "  - {name: long")
-		r.applyRulesAs(access.Grant{Name: "gone", Admin: true, Expires: sim.Epoch}, "rules:\n  - {name: long"+rest) // which stops it
-		r.Sleep(5 * time.Second)
-		r.deleteAll(chart.Deletion{Selectors: []string{"a_sum"}, Start: modelHour(0), End: modelHour(39)})
-		r.applyRules(first)
-		r.Sleep(time.Minute)
-		r.applyRules(changed)
-		r.Sleep(2 * time.Minute)
-		left := sumsAt(longWindow, 0, 48)
-		delete(left, modelHour(12))
-		delete(left, modelHour(24))
-		if broken = r.hasPoints("a_sum_sum", map[int64]float64{modelHour(36): 9})(); r.hasPoints("a_sum_sum", left)() == nil {
-			broken = errors.New("the first and the last of those sums are left")
-		}
-	})
-	if result.Err != nil {
-		t.Fatal(result.Err)
-	}
-	knownbug.Expect(t, "chain_keeps_ends_of_deleted_middle", broken, "the first and the last of those sums are left")
-}
-
 func TestAChainFollowsAgainOnceItsLeftOutStatisticsAreRestored(t *testing.T) {
 	withRulesOnThree(t, func(r *rig) {
 		r.putHours(0, 12)

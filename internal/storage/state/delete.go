@@ -54,6 +54,7 @@ func (e *Delete) apply(s *State, _ []byte) *Result {
 		}
 		r := s.index.byID(id)
 		s.markErasure(r, e.First, e.Last)
+		s.noteErased(r, e.First, e.Last)
 		s.recordDeleted(r, e.First, e.Last, e.Recorded)
 		unsealed := eraser.erase(r)
 		expired, _ := slices.BinarySearch(unsealed, r.keepFrom)

@@ -14,7 +14,7 @@ import (
 // when the purge time passes them or an entry erases them.
 
 const (
-	lossBytes = 136 // of a loss, with its share of the map
+	lossBytes = 160 // of a loss, with its share of the map
 	spanBytes = 16
 )
 
@@ -22,25 +22,25 @@ const (
 type loss struct {
 	index            uint64
 	spans, undeleted retention.Spans
-	sent             retention.Spans
+	sent, erased     retention.Spans
 }
 
 func lossOf(index uint64, lost retention.Lost) loss {
 	if slices.Equal(lost.Spans, lost.Undeleted) {
 		lost.Undeleted = lost.Spans
 	}
-	return loss{index, lost.Spans, lost.Undeleted, lost.Sent}
+	return loss{index, lost.Spans, lost.Undeleted, lost.Sent, lost.Erased}
 }
 
 func (l loss) of(name series.Series) retention.Lost {
-	return retention.Lost{Series: name, Spans: l.spans, Undeleted: l.undeleted, Sent: l.sent}
+	return retention.Lost{Series: name, Spans: l.spans, Undeleted: l.undeleted, Sent: l.sent, Erased: l.erased}
 }
 
 func (l loss) bytes() int64 {
 	if slices.Equal(l.spans, l.undeleted) {
-		return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.sent)))
+		return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.sent)+cap(l.erased)))
 	}
-	return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.undeleted)+cap(l.sent)))
+	return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.undeleted)+cap(l.sent)+cap(l.erased)))
 }
 
 type losses struct {
@@ -105,12 +105,12 @@ func (s *State) setLost(r *record, lost retention.Lost) bool {
 func bounded(lost retention.Lost, cutoff int64) retention.Lost {
 	lost.Spans, lost.Undeleted = lost.Spans.Bounded(cutoff), lost.Undeleted.Bounded(cutoff)
 	lost.Undeleted = lost.Undeleted.Less(lost.Undeleted.Less(lost.Spans)) // as they may have closed different gaps
-	lost.Sent = lost.Sent.Bounded(cutoff)
+	lost.Sent, lost.Erased = lost.Sent.Bounded(cutoff), lost.Erased.Bounded(math.MaxInt64)
 	return lost
 }
 
 func united(lost, more retention.Lost) retention.Lost {
-	lost.Spans, lost.Sent = lost.Spans.Union(more.Spans), lost.Sent.Union(more.Sent)
+	lost.Spans, lost.Sent, lost.Erased = lost.Spans.Union(more.Spans), lost.Sent.Union(more.Sent), lost.Erased.Union(more.Erased)
 	return lost.With(more.Undeleted)
 }
 
@@ -232,10 +232,11 @@ func (s *State) givenLoss(given retention.Lost, e *Bestow) (r *record, own, next
 		own.Spans = s.losses.unnamed.spans
 	}
 	if next.Series = given.Series; !e.Mirror {
-		next.Spans, next.Undeleted, next.Sent = own.Spans, own.Undeleted, own.Sent
+		next.Spans, next.Undeleted, next.Sent, next.Erased = own.Spans, own.Undeleted, own.Sent, own.Erased
 	}
 	if e.Reclaims {
 		next.Sent, given.Sent = next.Sent.Less(given.Sent), nil
+		next.Spans, given.Spans = withoutRegained(next, given.Spans.Within(cutoff, math.MaxInt64)), nil
 	}
 	return r, own, bounded(united(next, given), cutoff)
 }

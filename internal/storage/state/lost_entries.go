@@ -31,7 +31,7 @@ type storedLoss struct {
 	Index            uint64
 	Form             uint8
 	Spans, Undeleted retention.Spans
-	Sent             retention.Spans // whatever the form
+	Sent, Erased     retention.Spans // whatever the form
 }
 
 // The forms of a storedLoss.
@@ -47,5 +47,5 @@ type forgottenLoss struct {
 	Spans, Undeleted retention.Spans
 	From             uint64 // the entry that brought it
 	Until            uint64 // the one that gave its device away, if any has
-	Sent             retention.Spans
+	Sent, Erased     retention.Spans
 }

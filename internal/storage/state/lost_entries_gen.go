@@ -54,8 +54,8 @@ func (z KeepLosses) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *forgottenLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Series")
@@ -76,6 +76,11 @@ func (z *forgottenLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Sent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sent")
+		return
+	}
+	o, err = z.Erased.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Erased")
 		return
 	}
 	return
@@ -138,6 +143,14 @@ func (z *forgottenLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Erased.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -152,15 +165,15 @@ func (z *forgottenLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *forgottenLoss) Msgsize() (s int) {
-	s = 1 + z.Series.Msgsize() + z.Spans.Msgsize() + z.Undeleted.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Sent.Msgsize()
+	s = 1 + z.Series.Msgsize() + z.Spans.Msgsize() + z.Undeleted.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Sent.Msgsize() + z.Erased.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *storedLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.Series)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint8(o, z.Form)
@@ -177,6 +190,11 @@ func (z *storedLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Sent.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Sent")
+		return
+	}
+	o, err = z.Erased.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Erased")
 		return
 	}
 	return
@@ -239,6 +257,14 @@ func (z *storedLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Erased.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Erased")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -253,7 +279,7 @@ func (z *storedLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedLoss) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + z.Spans.Msgsize() + z.Undeleted.Msgsize() + z.Sent.Msgsize()
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + z.Spans.Msgsize() + z.Undeleted.Msgsize() + z.Sent.Msgsize() + z.Erased.Msgsize()
 	return
 }
 

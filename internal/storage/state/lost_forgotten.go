@@ -16,16 +16,16 @@ import (
 const (
 	// leastForgotten is how many records are kept by name, unless the index has more series.
 	leastForgotten = 16 << 10
-	forgottenBytes = 160
+	forgottenBytes = 184
 	maxPolicies    = 8
 )
 
 func (f forgottenLoss) lost() retention.Lost {
-	return retention.Lost{Series: f.Series, Spans: f.Spans, Undeleted: f.Undeleted, Sent: f.Sent}
+	return retention.Lost{Series: f.Series, Spans: f.Spans, Undeleted: f.Undeleted, Sent: f.Sent, Erased: f.Erased}
 }
 
 func (f forgottenLoss) bytes() int64 {
-	return int64(forgottenBytes + len(f.Series.Name) + len(f.Series.Device) + spanBytes*(len(f.Spans)+len(f.Undeleted)+len(f.Sent)))
+	return int64(forgottenBytes + len(f.Series.Name) + len(f.Series.Device) + spanBytes*(len(f.Spans)+len(f.Undeleted)+len(f.Sent)+len(f.Erased)))
 }
 
 func (f forgottenLoss) countsAt(index uint64) bool {
@@ -39,7 +39,7 @@ func (all *losses) keepByName(lost retention.Lost, from uint64) {
 	}
 	all.dropByName(lost.Series)
 	if !lost.Empty() {
-		all.enterByName(forgottenLoss{Series: lost.Series, Spans: lost.Spans, Undeleted: lost.Undeleted, Sent: lost.Sent, From: from})
+		all.enterByName(forgottenLoss{Series: lost.Series, Spans: lost.Spans, Undeleted: lost.Undeleted, Sent: lost.Sent, Erased: lost.Erased, From: from})
 	}
 }
 
@@ -100,7 +100,7 @@ func (s *State) lossIsSettled(r *record) bool { return len(s.losses.byID.of(r.id
 
 // outlive is for a series that leaves the index.
 func (s *State) outlive(r *record) {
-	if lost := s.lostNow(r); s.keepsLosses() && (len(lost.Undeleted)+len(lost.Sent) > 0 || !slices.Equal(lost.Spans, s.losses.unnamed.spans)) {
+	if lost := s.lostNow(r); s.keepsLosses() && (len(lost.Undeleted)+len(lost.Sent)+len(lost.Erased) > 0 || !slices.Equal(lost.Spans, s.losses.unnamed.spans)) {
 		s.losses.keepByName(lost, s.losses.at(r.id, math.MaxUint64).index)
 	}
 	s.losses.remove(r.id)

@@ -24,7 +24,7 @@ func (all *losses) stored() *storedLosses {
 	var previous loss
 	for id, history := range all.byID.all {
 		for _, one := range history {
-			next := storedLoss{Series: id, Index: one.index, Sent: one.sent}
+			next := storedLoss{Series: id, Index: one.index, Sent: one.sent, Erased: one.erased}
 			switch {
 			case slices.Equal(one.spans, previous.spans) && slices.Equal(one.undeleted, previous.undeleted):
 				next.Form = lossAsLastGiven
@@ -58,7 +58,8 @@ func (s *State) restoreLosses(stored *storedLosses) bool {
 		case lossUndeleted:
 			one.spans, one.undeleted = next.Spans, next.Spans
 		}
-		if one.index, one.sent = next.Index, next.Sent; next.Form > lossAsLastGiven || s.index.byID(next.Series) == nil || !one.of(series.Series{}).Sound() {
+		one.index, one.sent, one.erased = next.Index, next.Sent, next.Erased
+		if next.Form > lossAsLastGiven || s.index.byID(next.Series) == nil || !one.of(series.Series{}).Sound() {
 			return false
 		}
 		s.losses.add(next.Series, one)

@@ -72,6 +72,7 @@ func (e *Replace) apply(s *State, _ []byte) *Result {
 	}
 	s.lastReplace = s.Applied
 	s.recordBar(e.Barred)
+	s.noteReplaced(e)
 	s.eraseSpans(e.Spans, e.Recorded, e.Unchanged)
 	if len(e.Spared) > 0 {
 		s.bestow(&Bestow{Values: e.Spared, Lost: e.Lost})

@@ -45,6 +45,7 @@ type Bestow struct {
 	// Within, if not nil, has a Mirror of no value give up only the points of that span. Before the KeepLosses it has no effect.
 	Within *retention.Span
 	// Reclaims has the Sent times of Lost taken out of the records, as a rule stores its own statistics there.
+	// So are its Spans, where they are single statistics that a rule left out and that have since come from elsewhere.
 	Reclaims bool
 }
 
