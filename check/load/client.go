@@ -36,6 +36,8 @@ type Client struct {
 	Earlier atomic.Bool
 	// Grid is set once the cluster has this release's version, and so the grid and formulas.
 	Grid atomic.Bool
+	// Overridden is set from the first override on, which may suspend the retention rule.
+	Overridden atomic.Bool
 	// Upgraded is set if the run begins on another release, which need not refuse what this one does.
 	Upgraded bool
 	// Wide makes each write in line protocol cover dozens of devices.

@@ -21,7 +21,7 @@ func (l *Load) askDerived(selector, snapshot string, raw []chart.Line, aging boo
 	}
 	var wrong error
 	if aging {
-		wrong = q.LearnSpared(raw, history.Horizon, func(probe *derived.Question) (states derived.Answer, err error) {
+		wrong = q.LearnSpared(raw, history.Horizon, l.relaxing(q), func(probe *derived.Question) (states derived.Answer, err error) {
 			err = errors.New("no states came")
 			l.sendDerived(probe, snapshot, func(got derived.Answer) error {
 				states, err = got, nil
@@ -34,6 +34,15 @@ func (l *Load) askDerived(selector, snapshot string, raw []chart.Line, aging boo
 		}
 	}
 	l.sendDerived(q, snapshot, func(got derived.Answer) error { return cmp.Or(wrong, q.Judge(got, raw)) })
+}
+
+// relaxing allows for a suspended rule. Old points go back in time, so those that are then stored lie before the spared value, and
+// the latest of them ends where the expired ones begin.
+func (l *Load) relaxing(q *derived.Question) derived.Relaxing {
+	if !l.client.Overridden.Load() {
+		return derived.Relaxing{}
+	}
+	return derived.Relaxing{MayEnd: func(s series.Series, _, end int64) bool { return len(q.Spared[s]) > 0 && end < q.Spared[s][0].T }}
 }
 
 // sendDerived records a request, with what judge says of its answer if one comes.

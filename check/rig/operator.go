@@ -109,6 +109,7 @@ func (s *strike) override() error {
 		return err
 	}
 	s.sleep(3 * time.Second)
+	s.Client.Overridden.Store(true)
 	if err := s.operate(s.ctx, s.spared[0], "admin", "override", s.victim().name, s.nodes[s.Nodes[1]].name, "--accept-data-loss"); err != nil {
 		return err
 	}

@@ -122,8 +122,8 @@ type Question struct {
 	// A question of the kind Held may also ask for the Coverage, or for only that of all its devices Merged.
 	Coverage, Merged bool
 
-	Spared map[series.Series]chart.Point // see LearnSpared
-	stops  map[series.Series]int64
+	Spared map[series.Series][]chart.Point // see LearnSpared
+	stops  map[series.Series][]int64
 
 	BeforeVersion8 bool // see GoesBy
 }

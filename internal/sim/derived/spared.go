@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -20,22 +22,39 @@ var ErrSparedZero = errors.New("a spared value is a zero of unknown sign")
 // ErrWrongSpared means that the snapshot spares what it must not.
 var ErrWrongSpared = errors.New("wrong spared value")
 
-// LearnSpared finds the numbers that the question's fields have spared before a time. ask must go to the snapshot of the raw points.
-func (q *Question) LearnSpared(raw []chart.Line, before int64, ask func(*Question) (Answer, error)) error {
-	q.Spared, q.stops = map[series.Series]chart.Point{}, map[series.Series]int64{}
-	all := signalsOf(raw)
+// Relaxing is what a cut-off that has gone back allows. The zero value is for one that has only gone forward.
+type Relaxing struct {
+	More int // how many spared values a series may have besides one
+	// MayEnd, unless it is nil, reports whether lost points in the kept time can end a series' value of some time at a later one.
+	MayEnd func(s series.Series, value, end int64) bool
+}
+
+// LearnSpared finds the numbers that the question's fields have spared before a time, and where lost points end values.
+// ask must go to the snapshot of the raw points.
+func (q *Question) LearnSpared(raw []chart.Line, before int64, relaxing Relaxing, ask func(*Question) (Answer, error)) error {
+	q.Spared, q.stops = map[series.Series][]chart.Point{}, map[series.Series][]int64{}
+	points := signalsOf(raw)
 	for _, field := range slices.Compact(slices.Sorted(slices.Values(q.Fields[:]))) {
-		states, err := ask(&Question{
-			Kind: States, Stored: true, Devices: q.Devices, Fields: [3]string{field}, Start: math.MinInt64, End: before, Hold: 1,
-		})
+		probe := Question{Kind: States, Stored: true, Devices: q.Devices, Fields: [3]string{field}, Start: math.MinInt64, End: before, Hold: 1}
+		states, err := ask(&probe)
 		if err != nil {
 			return err
 		}
 		for _, s := range slices.SortedFunc(maps.Keys(states), series.Compare) {
-			if err := q.learnSparedOf(s, states[s], all[s].T); err != nil {
+			if err := q.learnSparedOf(s, states[s], points[s].T, min(1+relaxing.More, retention.MaxValues)); err != nil {
 				return err
 			}
-			if err := q.learnStopOf(s, field, all[s].T, ask); err != nil {
+		}
+		if relaxing.MayEnd == nil {
+			continue
+		}
+		probe.Hold = cluster.HoldForever
+		if states, err = ask(&probe); err != nil {
+			return err
+		}
+		values := q.signals(raw)
+		for _, s := range slices.SortedFunc(maps.Keys(states), series.Compare) {
+			if err := q.learnStopsOf(s, states[s], values[s].T, before, relaxing); err != nil {
 				return err
 			}
 		}
@@ -43,17 +62,17 @@ func (q *Question) LearnSpared(raw []chart.Line, before int64, ask func(*Questio
 	return nil
 }
 
-func (q *Question) learnSparedOf(s series.Series, states map[string][]int64, points []int64) error {
+func (q *Question) learnSparedOf(s series.Series, states map[string][]int64, points []int64, most int) error {
 	for i, start := range states["start"] {
 		for t := start; t < states["end"][i]; t++ {
 			if _, isPoint := slices.BinarySearch(points, t); isPoint {
 				continue
 			}
-			if other, has := q.Spared[s]; has {
-				return fmt.Errorf("%w: %v has one at %d and another at %d", ErrWrongSpared, s, other.T, t)
+			spared := chart.Point{T: t, V: math.Float64frombits(uint64(states["v"][i]))}
+			if q.Spared[s] = append(q.Spared[s], spared); len(q.Spared[s]) > most {
+				return fmt.Errorf("%w: %v has %v, and may have only %d", ErrWrongSpared, s, q.Spared[s], most)
 			}
-			q.Spared[s] = chart.Point{T: t, V: math.Float64frombits(uint64(states["v"][i]))}
-			if q.Spared[s].V == 0 {
+			if spared.V == 0 {
 				return ErrSparedZero
 			}
 		}
@@ -61,33 +80,36 @@ func (q *Question) learnSparedOf(s series.Series, states map[string][]int64, poi
 	return nil
 }
 
-// learnStopOf is for points that were stored before a spared value, once a longer rule had made room. The last of them
-// holds no value if it lies among expired ones, which is the open bug rename_to_longer_retention_keeps_ended_value. No other may end so.
-func (q *Question) learnStopOf(s series.Series, field string, points []int64, ask func(*Question) (Answer, error)) error {
-	spared, has := q.Spared[s]
-	earlier, _ := slices.BinarySearch(points, spared.T)
-	if !has || earlier == 0 {
-		return nil
+// learnStopsOf takes states with no hold, so one that ends where no other begins was ended by a lost point.
+func (q *Question) learnStopsOf(s series.Series, states map[string][]int64, values []int64, before int64, relaxing Relaxing) error {
+	for _, end := range states["end"] {
+		if _, goesOn := slices.BinarySearch(states["start"], end); goesOn || end == before {
+			continue
+		}
+		next, _ := slices.BinarySearch(values, end)
+		if next == 0 || !relaxing.MayEnd(s, values[next-1], end) {
+			return fmt.Errorf("%w: a value of %v ends at %d, where no lost point can end it", ErrWrongSpared, s, end)
+		}
+		q.stops[s] = append(q.stops[s], end)
 	}
-	last := points[earlier-1]
-	states, err := ask(&Question{Kind: States, Stored: true, Devices: q.Devices, Fields: [3]string{field}, Start: last, End: spared.T, Hold: spared.T - last})
-	if err == nil && spared.T > last+1 && slices.Equal(states[s]["end"], []int64{last + 1}) {
-		q.stops[s] = last + 1
-	}
-	return err
+	return nil
 }
 
 // signals returns those of some raw points and the spared values.
 func (q *Question) signals(raw []chart.Line) signals {
 	all := signalsOf(raw)
-	for name, spared := range q.Spared {
+	for name, values := range q.Spared {
 		s := all[name]
-		at, _ := slices.BinarySearch(s.T, spared.T)
-		s.T, s.V = slices.Insert(slices.Clone(s.T), at, spared.T), slices.Insert(slices.Clone(s.V), at, spared.V)
-		s.Expired = []int64{spared.T}
-		if stop, has := q.stops[name]; has {
-			s.Stops = slices.Sorted(slices.Values(append(slices.Clone(s.Stops), stop)))
+		s.T, s.V = slices.Clone(s.T), slices.Clone(s.V)
+		for _, spared := range values {
+			at, _ := slices.BinarySearch(s.T, spared.T)
+			s.T, s.V, s.Expired = slices.Insert(s.T, at, spared.T), slices.Insert(s.V, at, spared.V), append(s.Expired, spared.T)
 		}
+		all[name] = s
+	}
+	for name, stops := range q.stops {
+		s := all[name]
+		s.Stops = slices.Sorted(slices.Values(slices.Concat(s.Stops, stops)))
 		all[name] = s
 	}
 	return all

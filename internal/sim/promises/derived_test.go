@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/sim/derived"
@@ -74,8 +76,8 @@ func (r *rig) checkDerived(q *derived.Question, token string, raw []chart.Line) 
 		})
 		return got, err
 	}
-	if r.ruleSent {
-		switch err := q.LearnSpared(raw, math.MaxInt64, ask); {
+	if len(r.disturbed.keeps) > 0 {
+		switch err := q.LearnSpared(raw, math.MaxInt64, r.relaxing(), ask); {
 		case errors.Is(err, derived.ErrWrongSpared):
 			r.World.Failf("%v", err)
 		case errors.Is(err, derived.ErrSparedZero):
@@ -84,10 +86,13 @@ func (r *rig) checkDerived(q *derived.Question, token string, raw []chart.Line) 
 			return err
 		}
 	}
-	for s, p := range q.Spared {
-		if s.Device != device(0) || !r.stored[point{key{s, p.T}, p.V}] {
-			r.World.Failf("%v spares %v, which was never sent or has no rule", s, p)
+	for s, values := range q.Spared {
+		for _, p := range values {
+			if s.Device != device(0) || !r.stored[point{key{s, p.T}, p.V}] {
+				r.World.Failf("%v spares %v, which was never sent or has no rule", s, p)
+			}
 		}
+		r.Counts["series with several spared values"] += min(1, len(values)-1)
 	}
 	got, err := ask(q)
 	if err != nil {
@@ -99,4 +104,37 @@ func (r *rig) checkDerived(q *derived.Question, token string, raw []chart.Line) 
 	r.Counts[string(q.Kind)+" checked"]++
 	r.Counts["answers beside spared values"] += min(1, len(q.Spared))
 	return nil
+}
+
+// disturbances are what disturb has asked for, whether or not it came about.
+type disturbances struct {
+	keeps   []time.Duration // of the retention rules
+	deletes []*chart.Deletion
+}
+
+// relaxing returns what the rules so far allow.
+func (r *rig) relaxing() (all derived.Relaxing) {
+	for i, keep := range r.disturbed.keeps {
+		if keep > slices.Min(r.disturbed.keeps[:i+1]) {
+			all = derived.Relaxing{More: all.More + 1, MayEnd: r.mayEnd}
+		}
+	}
+	return all
+}
+
+// mayEnd reports whether a value may end at a point that has expired, or where a delete has cut a stretch of such. One that lies
+// inside a stretch may end at once, which is the open bug rename_to_longer_retention_keeps_ended_value.
+func (r *rig) mayEnd(s series.Series, value, end int64) bool {
+	cutoff := sim.Epoch.Add(r.World.Now() - slices.Min(r.disturbed.keeps) + time.Minute).UnixNano() // clocks may be ahead
+	var hasEarlier, hasLater bool
+	for p := range r.stored {
+		if p.key == (key{s, p.t}) && s.Device == device(0) && p.t < cutoff {
+			if p.t == end {
+				return true
+			}
+			hasEarlier, hasLater = hasEarlier || p.t <= value, hasLater || p.t > end
+		}
+	}
+	cuts := func(d *chart.Deletion) bool { return d.Exact[0] == s && (end == d.Start-1 || end == d.End) }
+	return hasEarlier && hasLater && (end == value+1 || slices.ContainsFunc(r.disturbed.deletes, cuts))
 }

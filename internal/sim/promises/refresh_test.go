@@ -88,13 +88,14 @@ func (op *operator) disturb() {
 	case 3, 4, 5:
 		start := sim.Epoch.Add(at)
 		d := &chart.Deletion{Exact: []series.Series{s}, Start: start.UnixNano(), End: start.Add(w.Between(time.Second, history/8)).UnixNano()}
+		op.disturbed.deletes = append(op.disturbed.deletes, d)
 		_ = op.do("deletes", func(ctx context.Context, n *node.Node) error {
 			_, err := n.Leaders.Delete(ctx, d, func(chart.Deleted) {})
 			return err
 		})
 	case 6:
 		rule := admin.RetentionRule{Selector: `{turbine="T0"}`, Keep: w.Between(history/4, history)}
-		op.ruleSent = true
+		op.disturbed.keeps = append(op.disturbed.keeps, rule.Keep)
 		_ = op.do("retention rules", func(ctx context.Context, n *node.Node) error {
 			_, err := n.ChangeRetention(ctx, admin.RetentionChange{RetentionRule: rule})
 			return err

@@ -45,8 +45,8 @@ type rig struct {
 	boot       string                             // of all machines; while it is empty they know no uptime
 	lag        time.Duration                      // see watchClock
 	ruled      bool                               // a retention rule is known to hold
-	ruleSent   bool                               // disturb has asked for one
-	stored     map[point]bool                     // if not nil, it has all that store has sent
+	disturbed  disturbances
+	stored     map[point]bool // if not nil, it has all that store has sent
 	lines      writeLines
 	launches   map[cluster.NodeID]*launch     // nil unless the shape has addresses
 	wrapNet    func(*sim.Machine) rpc.Network // of the processes that start from now on
