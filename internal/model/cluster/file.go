@@ -35,9 +35,8 @@ type FileRef struct {
 	Salt     uint16  // of a slice of version 5, which needs Version8
 }
 
-// NeedsSalt reports whether a slice is worth coding again just for checksums that name it. Another file's block passes for its own
-// only at the same offset in the same layout, which is likely enough only in a small one.
-func (r *FileRef) NeedsSalt() bool { return r.Salt == 0 && r.Size <= 1<<20 }
+// NeedsSalt reports whether a slice's checksums do not name it, so that another file's block could pass for its own.
+func (r *FileRef) NeedsSalt() bool { return r.Salt == 0 }
 
 // Windows returns the length of a file's span.
 func (r *FileRef) Windows() int64 { return max(1, int64(r.Span)) }

@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -129,7 +130,7 @@ func TestLinesShrinkOnceTheVersionRises(t *testing.T) {
 	})
 }
 
-func TestSmallSlicesGetASaltOnceTheVersionRises(t *testing.T) {
+func TestSlicesGetASaltOnceTheVersionRises(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulateShape(seed, linesShape(cluster.Version7), func(r *rig) {
@@ -140,6 +141,40 @@ func TestSmallSlicesGetASaltOnceTheVersionRises(t *testing.T) {
 			r.requireVersion(cluster.NewestVersion)
 			r.awaitRest()
 			r.lineBytes(slice.Version5)
+			r.requireLines()
+		})
+	})
+}
+
+// The store takes no uploads, so the later slices stay on the nodes.
+func TestSlicesBesideOffloadedOnesGetASalt(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, linesShape(cluster.Version7), func(r *rig) {
+			r.upgradeAllUnderHold()
+			r.postAllLines()
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.awaitOffload(r.Any())
+			r.stores.Fault = sim.StoreDown
+			late := series.Series{Name: "yaw", Device: r.ledger.series[0].Device}
+			r.ledger.series = append(r.ledger.series, late)
+			r.Must(r.store(late, linesBegin, lineStep, linesBegin+100*lineStep))
+			r.sealVia(r.Any())
+			r.Sleep(time.Minute)
+			lacksSalt := func(f state.FileInfo) bool { return !f.Ref.Offloaded() && f.Ref.Salt == 0 }
+			if !slices.ContainsFunc(r.groupSlices(), lacksSalt) {
+				r.World.Failf("no older slice is on the nodes: %+v", r.groupSlices())
+			}
+			r.hold(false)
+			r.requireVersion(cluster.NewestVersion)
+			r.Await(5*time.Minute, func() error {
+				if slices.ContainsFunc(r.groupSlices(), lacksSalt) {
+					return errors.New("a slice on the nodes has no salt")
+				}
+				return nil
+			})
+			r.stores.Fault = sim.StoreWell
+			r.Await(recoveryLimit, r.chartLines)
 			r.requireLines()
 		})
 	})

@@ -145,11 +145,10 @@ func (m *merger) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// mayHoldAnothersBytes reports whether only its whole checksum shows that an input is the right file. A merge with a Clip reads
-// only a part of a large one.
+// mayHoldAnothersBytes reports whether only its whole checksum shows that an input is the right file.
 func (m *merger) mayHoldAnothersBytes(input int) bool {
 	ref := &m.Inputs[input]
-	return m.Format >= slice.Version5 && ref.Salt == 0 && !ref.Offloaded() && (m.Clip == nil || ref.NeedsSalt())
+	return m.Format >= slice.Version5 && ref.NeedsSalt() && !ref.Offloaded()
 }
 
 // cutsBetween reports whether two series must lie in different files.

@@ -39,7 +39,7 @@ func misdirect(t *testing.T, s *Store, to, from cluster.FileRef, bytes int64) {
 }
 
 // Only the runs are misdirected, since a copied one would keep its checksums in a file that has a salt.
-func TestARewriteSaltsTheRunsOfASmallSlice(t *testing.T) {
+func TestARewriteSaltsTheRunsOfAnOlderSlice(t *testing.T) {
 	c := newTestCluster(t)
 	s, refs := c.stores[1], c.unsaltedTwins(t)
 	for i := range refs {

@@ -38,12 +38,13 @@ func Format(t *cluster.Topology) int {
 }
 
 // formatFor returns that to which a window's outdated slices are rewritten, or zero. A rewrite may take their neighbours
-// too, so none may be offloaded.
+// too. Only a salt is worth bringing an offloaded one back.
 func (s *Scheduler) formatFor(files []*file) int {
-	if slices.ContainsFunc(files, func(f *file) bool { return f.Ref.Offloaded() }) {
+	format := Format(s.Layout().Topology)
+	if format < slice.Version5 && slices.ContainsFunc(files, func(f *file) bool { return f.Ref.Offloaded() }) {
 		return 0
 	}
-	return Format(s.Layout().Topology)
+	return format
 }
 
 // observeFormat has the windows with outdated slices planned again, each time that the cluster can write a newer one.

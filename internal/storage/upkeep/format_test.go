@@ -28,14 +28,14 @@ func TestOnlySlicesThatMayGainAreOutdated(t *testing.T) {
 	}
 }
 
-func TestSmallSlicesWithNoSaltAreOutdatedByVersion5(t *testing.T) {
+func TestSlicesWithNoSaltAreOutdatedByVersion5(t *testing.T) {
 	for _, c := range []struct {
 		ref  cluster.FileRef
 		want bool
 	}{
 		{cluster.FileRef{Size: 900}, true},
 		{cluster.FileRef{Size: 1 << 20, Format: 4}, true},
-		{cluster.FileRef{Size: 2 << 20, Format: 4}, false},
+		{cluster.FileRef{Size: 2 << 30, Format: 4}, true},
 		{cluster.FileRef{Size: 900, Format: 5, Salt: 1}, false},
 		{cluster.FileRef{Size: 900, Format: 4, Object: &cluster.Object{Store: 1}}, false},
 	} {
