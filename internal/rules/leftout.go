@@ -28,11 +28,20 @@ func (r *round) leaveOutFinal(ctx context.Context, results []result) error {
 		ends    []probe // the last window of each final stretch
 		from    []int64 // and its first
 	)
+	earlier, err := r.finalBeforePoints(ctx, results)
+	if err != nil {
+		return err
+	}
 	readers := r.readerWindows()
 	for i := range results {
 		res := &results[i]
 		var points []chart.Point
 		near := widened(res.source.Span, readers)
+		for _, final := range earlier[i] {
+			if final.To <= near.From {
+				ends, from = append(ends, probe{res.series, final.To}), append(from, final.From)
+			}
+		}
 		for _, final := range res.final {
 			points = append(points, pointsIn(res.points, final)...)
 			if near.From < final.To && final.To <= near.To {
@@ -76,6 +85,38 @@ func (r *round) leaveOutFinal(ctx context.Context, results []result) error {
 		return err
 	}
 	return r.lose(ctx, lost)
+}
+
+// finalBeforePoints returns, by their places, all final times of the results that begin at their device's first point. No other step
+// comes to those, and a rule that is applied later may have windows of any length.
+func (r *round) finalBeforePoints(ctx context.Context, results []result) (map[int]times, error) {
+	var (
+		jobs   []job
+		places []int
+		device series.Device
+		points rule.Span // of that device
+	)
+	for i, res := range results {
+		j := res.source
+		if j.From >= r.watch.Due || !r.spec.IsCurrent() {
+			continue
+		}
+		if j.device != device {
+			device, points = j.device, r.group.State.WatchedExtent(r.Name, j.device)
+		}
+		if !points.Empty() && j.From <= points.From && points.From < j.To && len(r.lostAtMost(series.Series{Name: j.names[0], Device: device})) > 0 {
+			jobs, places = append(jobs, j), append(places, i)
+		}
+	}
+	if len(jobs) == 0 {
+		return nil, nil
+	}
+	lost, err := r.lostIn(ctx, jobs, rule.Span{From: math.MinInt64, To: hull(jobs).To})
+	all := make(map[int]times, len(lost))
+	for i, l := range lost {
+		all[places[i]] = finalTimes(l.spans, r.spec.Every, 0)
+	}
+	return all, err
 }
 
 // finalSince returns the start of the final stretch that has some time.

@@ -41,6 +41,7 @@ mutant rules-erased-by-rule rules/erased.go 'return r.lose(ctx, records)' 'retur
 mutant rules-erased-only rules/erased.go 'own.Less(record.Erased)' 'own.Less(own)' ./internal/sim/promises -run TestTheEndOfAChainKeepsAWindow
 mutant rules-erased-with-result rules/erased.go 'p != nil && p.T == probes[i].t' 'p == nil || p.T == probes[i].t' ./internal/sim/promises -run TestAChainStoresNoPartOfADeleted
 mutant rules-regained rules/leftout.go 'return r.Leaders.Bestow(ctx, regained, nil)' 'return nil' ./internal/sim/promises -run TestAChainStoresNoPartOfADeleted
+mutant rules-left-out-earlier rules/leftout.go 'final.To <= near.From {' 'false {' ./internal/sim/promises -run TestARuleThatJoinsAChainLater
 mutant rules-recall rules/episodes.go 'open[i].From = last.T' '_ = last' ./internal/sim/promises -run TestAnEpisodeKeepsItsEnd
 mutant rules-former-fields rules/final.go 'withText(r.formerFields())' 'withText(nil)' ./internal/sim/promises -run TestEpisodesStayFinalWhen
 mutant rules-other-windows rules/statistics.go 'r.horizon < r.Changed' 'false' ./internal/sim/promises -run TestOtherWindowsTakeThePlace

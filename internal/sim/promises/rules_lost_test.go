@@ -68,6 +68,24 @@ func TestAChainThatComesAfterExpiryStoresNoPartialWindow(t *testing.T) {
 	})
 }
 
+// The points that are left begin with a short window, or only after an empty one.
+func TestARuleThatJoinsAChainLaterStoresNoPartialWindow(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			keptFrom := 15 + 3*int(seed%2)
+			r.putHours(0, 15)
+			r.putHours(keptFrom, 36)
+			r.keepFromHour(keptFrom)
+			r.Await(3*time.Minute, r.hasPoints("a", sumsAt(anHour, keptFrom, 36)))
+			r.applyRules(ruleFile(threeLevels[0]))
+			r.settlesAt("a_sum", sumsAt(shortWindow, keptFrom, 36))
+			r.applyRules(ruleFile(threeLevels[1]))
+			r.settlesAt("a_sum_sum", sumsAt(longWindow, 24, 36))
+		})
+	})
+}
+
 // The first rule has stopped, so its statistics come long after their own retention was set.
 func TestStatisticsWaitForTheNextRuleOfTheirChain(t *testing.T) {
 	t.Parallel()
