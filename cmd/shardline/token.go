@@ -90,7 +90,7 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, parent *tokenCommand) erro
 	return node.Revoke(ctx, admin.Revocation{Name: c.Name, Group: c.Group})
 }
 
-const tokensSuspended = "named tokens and groups are suspended, as the override may have lost a revocation: " +
+const tokensSuspended = "named tokens and groups are suspended with their rules, as the override may have lost a revocation: " +
 	"with a node's own admin token, revoke any in `shardline token list` that should not work, and run `shardline token resume`"
 
 type tokenResumeCommand struct{}

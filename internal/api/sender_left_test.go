@@ -391,6 +391,8 @@ func (r *tables) Terms(context.Context) (terms registry.Terms, err error) {
 	return terms, err
 }
 
+func (*tables) SuspendedTo() uint64 { return 0 }
+
 func (*tables) ResumeGrants(context.Context) error { return nil }
 
 func (r *tables) AnnounceRevocation(context.Context) error {

@@ -141,7 +141,12 @@ func (n *Node) beginReign(ctx context.Context, group cluster.GroupID, survivors 
 	running := ctx // it may wait for the heirs of other groups, however large they are
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, n.crowning.limit(group, n.Control.Topology().Reign(group).Term+cluster.OverrideLeap))
 	defer cancel()
-	if err := n.requireConfirmed(ctx, group); err != nil { // a claim would stop the replicas that do have it
+	confirmed, err := n.requireConfirmed(ctx, group) // a claim would stop the replicas that do have it
+	if err != nil {
+		return err
+	}
+	last := survivors[n.cfg.Net.Self()].Last
+	if err := n.Control.SuspendIfOverridden(ctx, confirmed, cluster.Position{Group: group, Index: last.Index, Term: last.Term}); err != nil {
 		return err
 	}
 	former := n.Control.Topology().Reign(group).Term
@@ -155,18 +160,21 @@ func (n *Node) beginReign(ctx context.Context, group cluster.GroupID, survivors 
 	if _, err := n.Host.Supersede(group, reign.Term); err != nil {
 		return err
 	}
-	if err := n.requireConfirmed(ctx, group); err != nil { // only now can neither the cut nor the log change
+	if _, err := n.requireConfirmed(ctx, group); err != nil { // only now can neither the cut nor the log change
 		return err
 	}
-	_, err := n.revive(running, &revival{Ballot: ballot{group, reign.Term}, Partner: partner})
+	_, err = n.revive(running, &revival{Ballot: ballot{group, reign.Term}, Partner: partner})
 	return err
 }
 
-// requireConfirmed fails unless this node's log of a group has every entry that a cut has covered.
-func (n *Node) requireConfirmed(ctx context.Context, group cluster.GroupID) error {
+// requireConfirmed returns a group's index in the cut, and fails unless this node's log has every entry up to that.
+func (n *Node) requireConfirmed(ctx context.Context, group cluster.GroupID) (uint64, error) {
 	confirmed, err := n.Control.Confirmed(ctx, group)
-	if err == nil && !n.Host.Holds(*confirmed) {
-		return fmt.Errorf("entry %d was confirmed, and only a node that does not answer can have it", confirmed.Index)
+	if err != nil {
+		return 0, err
 	}
-	return err
+	if !n.Host.Holds(*confirmed) {
+		return 0, fmt.Errorf("entry %d was confirmed, and only a node that does not answer can have it", confirmed.Index)
+	}
+	return confirmed.Index, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -25,9 +26,11 @@ type catalog struct {
 	serial          uint64 // the version of serialKey
 	// What else its programs depend on.
 	metadata, revocations uint64
+	suspendedTo           uint64
 	inUse                 cluster.Version
 	revoked               map[string]bool
-	outOfScope            map[string]bool // the names of the rules that need more than their owners' user groups now have
+	outOfScope            map[string]bool   // the names of the rules that need more than their owners' user groups now have
+	granted               map[string]uint64 // by a rule's name, the accounts.OldestGrant of its owner
 
 	programs []*program  // by name
 	outputs  []rule.Spec // of all those, from cluster.Version8
@@ -68,8 +71,10 @@ func (c *catalog) named(name string) *program {
 	return nil
 }
 
-// obstacle returns why a rule may not run at some time, or nil.
-func (c *catalog) obstacle(p *program, now time.Time) error {
+var errSuspended = errors.New("its owner is suspended, as an override may have lost a revocation: check `shardline token list`, and run `shardline token resume`")
+
+// obstacle returns why a rule may not run at some time, or nil. A suspension counts even if the catalog cannot be read again.
+func (s *Service) obstacle(c *catalog, p *program, now time.Time) error {
 	switch {
 	case p.Lapsed:
 		return fmt.Errorf("the token %s has not worked for a week, and points no longer wait for its rule: apply that again", p.Owner.Name)
@@ -79,6 +84,8 @@ func (c *catalog) obstacle(p *program, now time.Time) error {
 		return fmt.Errorf("%s has lost some of the scope that the rule needs: apply it again", p.Owner.Name)
 	case !p.Owner.Expires.IsZero() && !now.Before(p.Owner.Expires):
 		return fmt.Errorf("the token %s has expired: apply the rule again", p.Owner.Name)
+	case p.err == nil && accounts.IsSuspended(c.granted[p.Name], max(c.suspendedTo, s.Leaders.SuspendedTo())):
+		return errSuspended
 	}
 	return p.err
 }
@@ -101,7 +108,8 @@ func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 	if !t.HasRules {
 		return new(catalog), nil
 	}
-	if known != nil && known.metadata == t.Metadata.RevisionNumber() && known.revocations == t.Revocations && known.inUse == t.InUse() {
+	if known != nil && known.metadata == t.Metadata.RevisionNumber() && known.revocations == t.Revocations && known.inUse == t.InUse() &&
+		known.suspendedTo == t.SuspendedGrants {
 		if page, err := s.Leaders.Scan(ctx, registry.Rules, known.version); err != nil || len(page.Items) == 0 && page.Digest == known.digest {
 			return known, err
 		}
@@ -112,7 +120,7 @@ func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 	}
 	c := &catalog{
 		version: table.Latest(), digest: table.Digest(), serial: table.Get(serialKey).Version,
-		metadata: t.Metadata.RevisionNumber(), revocations: t.Revocations, inUse: t.InUse(),
+		metadata: t.Metadata.RevisionNumber(), revocations: t.Revocations, inUse: t.InUse(), suspendedTo: t.SuspendedGrants,
 	}
 	for _, it := range table.Items() {
 		if it.Key == serialKey || len(it.Value) == 0 {
@@ -136,17 +144,23 @@ func (s *Service) fetchCatalog(ctx context.Context) (*catalog, error) {
 	return c, nil
 }
 
+// hasGrant reports whether the rule was applied with a named token, or from single sign-on.
+func (p *program) hasGrant() bool { return p.Revocation != "" || accounts.IsMember(p.Owner.Name) }
+
 // findRevoked completes a catalog with what its rules' owners have lost.
 func (s *Service) findRevoked(ctx context.Context, c *catalog) error {
-	if !slices.ContainsFunc(c.programs, func(p *program) bool { return p.Revocation != "" || accounts.IsMember(p.Owner.Name) }) {
+	if !slices.ContainsFunc(c.programs, (*program).hasGrant) {
 		return nil
 	}
 	grants, err := s.Leaders.ReadTable(ctx, registry.Grants)
 	if err != nil {
 		return err
 	}
-	c.revoked, c.outOfScope = map[string]bool{}, map[string]bool{}
+	c.revoked, c.outOfScope, c.granted = map[string]bool{}, map[string]bool{}, map[string]uint64{}
 	for _, p := range c.programs {
+		if p.hasGrant() {
+			c.granted[p.Name] = accounts.OldestGrant(grants, p.Owner.Name, p.Groups)
+		}
 		if len(grants.Get(p.Revocation).Value) > 0 {
 			c.revoked[p.Revocation] = true
 		}

@@ -145,13 +145,15 @@ func (r *round) retryFailed(ctx context.Context, deadline time.Duration) {
 	}
 }
 
-// noteStopped stores since when the statistics of those who are no admins cannot run, and has them lapse in time. It reports whether
-// the rules have changed.
+// noteStopped stores since when the statistics of those who are no admins cannot run, and has them lapse in time. A suspension
+// is not their owners' doing, and does not count. It reports whether the rules have changed.
 func (s *Service) noteStopped(ctx context.Context, w home.Watcher, c *catalog) (bool, error) {
 	isStopped := func(p *program, now time.Time) bool {
-		return p.Store != nil && p.spec.IsCurrent() && !p.Owner.Admin && !p.Deleted && !p.Lapsed && c.obstacle(p, now) != nil
+		err := s.obstacle(c, p, now)
+		return p.Store != nil && p.spec.IsCurrent() && !p.Owner.Admin && !p.Deleted && !p.Lapsed && err != nil && !errors.Is(err, errSuspended)
 	}
-	if s.isIdle() || !slices.ContainsFunc(c.programs, func(p *program) bool { return isStopped(p, s.Runtime.Wall()) }) {
+	wasStopped := func(p *program) bool { return p.Stopped != 0 && !p.Deleted && !p.Lapsed }
+	if s.isIdle() || !slices.ContainsFunc(c.programs, func(p *program) bool { return wasStopped(p) || isStopped(p, s.Runtime.Wall()) }) {
 		return false, nil
 	}
 	now, err := w.Now(ctx)
@@ -160,8 +162,13 @@ func (s *Service) noteStopped(ctx context.Context, w home.Watcher, c *catalog) (
 	}
 	var changed []rule.Rule
 	for _, p := range c.programs {
-		if r := p.Rule; isStopped(p, time.Unix(0, now)) && (r.Stopped == 0 || now-r.Stopped > int64(mostHeld)) {
+		r := p.Rule
+		switch stopped := isStopped(p, time.Unix(0, now)); {
+		case stopped && (r.Stopped == 0 || now-r.Stopped > int64(mostHeld)):
 			r.Stopped, r.Lapsed = cmp.Or(r.Stopped, now), r.Stopped != 0
+			changed = append(changed, r)
+		case !stopped && wasStopped(p): // its owner has the scope again, and the next stop gets a week of its own
+			r.Stopped = 0
 			changed = append(changed, r)
 		}
 	}

@@ -190,7 +190,7 @@ func (g *group) hasWork(c *catalog, watches []state.WatchSummary, isTick bool) b
 // isDue reports whether a rule's next round should begin at some time.
 func (g *group) isDue(c *catalog, t *task, sum *state.WatchSummary, now int64, isTick bool) bool {
 	p := c.named(sum.Spec.Name)
-	if t.running || p == nil || p.spec.ID != sum.Spec.ID || !p.Deleted && c.obstacle(p, time.Unix(0, now)) != nil {
+	if t.running || p == nil || p.spec.ID != sum.Spec.ID || !p.Deleted && g.obstacle(c, p, time.Unix(0, now)) != nil {
 		return false
 	}
 	rested, behind := g.Runtime.Now() >= t.nextRound, sum.Round == 0 || sum.Taken+sum.Backlog+sum.Failed > 0

@@ -58,7 +58,7 @@ func (s *Service) progressIn(w home.Watcher, watches []state.WatchSummary) (all 
 		}
 		isBehind, failure, unsent := s.group(w.Group).troubles(p.Name)
 		if c := s.catalog.Load(); c != nil && c.named(p.Name) != nil {
-			failure = cmp.Or(c.obstacle(c.named(p.Name), now), failure)
+			failure = cmp.Or(s.obstacle(c, c.named(p.Name), now), failure)
 			if _, err := s.addressOf(c.named(p.Name)); err != nil && sum.Spec.Every == 0 {
 				unsent = err
 			}
@@ -191,7 +191,7 @@ func (s *Service) list(ctx context.Context) ([]rule.Status, error) {
 		if _, err := s.addressOf(p); err != nil && p.Alert != nil && status.Reason == "" { // a standby says so before it is needed
 			status.State, status.Reason = rule.CannotNotify, err.Error()
 		}
-		if err := c.obstacle(p, s.Runtime.Wall()); err != nil && !s.isIdle() {
+		if err := s.obstacle(c, p, s.Runtime.Wall()); err != nil && !s.isIdle() {
 			status.State, status.Reason = rule.CannotEvaluate, err.Error()
 		}
 		all = append(all, status)

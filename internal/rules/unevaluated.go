@@ -14,7 +14,7 @@ func (s *Service) noteUnevaluated(all *rule.Alerts, c *catalog, caller *access.C
 		if p.Deleted || p.Alert == nil || p.err == nil && caller.Readable != nil && !caller.Readable.MayOverlap(p.reads) {
 			continue
 		}
-		if s.isIdle() || c.obstacle(p, s.Runtime.Wall()) != nil {
+		if s.isIdle() || s.obstacle(c, p, s.Runtime.Wall()) != nil {
 			all.Unevaluated = true
 			continue
 		}

@@ -15,6 +15,19 @@ suspends the grants that it finds, until `token resume`. They get 503, so sender
 
 **Not chosen.** A revocation that waits for every replica would fail whenever one is down, as a stolen one is. Dropping all tokens would make every sender need a new one.
 
-**What it does not guard.** If the command is cut short between the restarts of those two groups, and the lost nodes then come back, the control group goes on as it was and suspends nothing.
+**Two holes, found later** by the developers and testers, all models. The rule is now that a suspended grant does nothing, and that the control group takes no log of the registry that an override has restarted without suspending them.
 
-**Tests.** `TestARevokedTokenStaysRevokedAfterAnOverride`, `TestASuspendedTokenAndItsTicketAllowNothingUntilTheyAreResumed` and `TestASuspendedGroupGivesNoScope`.
+- The rules of a suspended token ran on. They now wait, and catch up after `token resume`. The week after which points stop waiting for a rule does not run meanwhile.
+  That week also went on counting after a rule from single sign-on had its scope again, so a later stop let its points expire at once. It now begins anew.
+- If the command was cut short between the restarts of the two groups, and the lost nodes came back, the control group went on and suspended nothing. Its leader now suspends before it covers a position that has leapt with no reign, and so does a replica before it claims a reign from such a log.
+  A scan has such a log covered before it answers, and a keyring reads the suspension from its node's topology and not from its lease. Without that, the token worked until the first write.
+
+**Not chosen.** A mark in the registry's own state would travel with the heir, but into backups and standbys too. Changing the topology as a cover is applied would need every build to encode it alike.
+
+**Cost of those.** Alerts that were applied with a named token, an admin's too, do not open until the operator resumes it. A lone node that goes on without the end of the registry's log suspends its tokens too.
+A page has one more byte, and the first scans after a reign take a cover and a second cut.
+
+**Seen on the way.** In one of 121 seeds, a lost node that woke still led the old membership, met the heir's cut, and stood aside with its data, as a replica with another history does. So the test does not ask the cluster to settle.
+
+**Tests.** `TestARevokedTokenStaysRevokedAfterAnOverride`, `TestTheRulesOfSuspendedTokensWaitWithTheirPoints`, `TestARevokedTokenStaysOutWhenAnOverrideIsCutShort`, `TestAReignHidesNoOverrideThatWasCutShort`, `TestARuleThatHasRunAgainGetsAnotherWeek`,
+`TestASuspendedTokenAndItsTicketAllowNothingUntilTheyAreResumed` and `TestASuspendedGroupGivesNoScope`, with the mutants in `suspended-grants.sh`.

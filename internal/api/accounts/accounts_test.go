@@ -63,6 +63,12 @@ func (l *link) Terms(context.Context) (terms registry.Terms, err error) {
 	return terms, err
 }
 
+func (l *link) SuspendedTo() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.suspended
+}
+
 func (l *link) ResumeGrants(context.Context) error {
 	return l.call(false, func() { l.suspended = 0 })
 }

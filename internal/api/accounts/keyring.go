@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -57,7 +56,6 @@ type Keyring struct {
 	mu        sync.RWMutex
 	table     registry.Table
 	byHash    map[hash]*holder
-	suspended uint64        // the version up to which grants are
 	confirmed time.Duration // when the latest lease began
 	wall      time.Time     // the same, as the other clock may stand still in a machine that is suspended
 }
@@ -138,7 +136,7 @@ func (k *Keyring) Ticket(token string) Ticket {
 func (k *Keyring) Redeem(t *Ticket) *access.Caller {
 	k.mu.RLock()
 	defer k.mu.RUnlock()
-	if !k.useLease() || t.digest != k.table.Digest() || t.version <= k.suspended || k.checkExpiry(t.expires) != nil {
+	if !k.useLease() || t.digest != k.table.Digest() || t.version <= k.registry.SuspendedTo() || k.checkExpiry(t.expires) != nil {
 		return nil
 	}
 	return t.caller
@@ -210,7 +208,7 @@ func (k *Keyring) lookUp(token string) (*access.Caller, error) {
 	if h == nil {
 		return nil, ErrUnsure
 	}
-	if h.version <= k.suspended {
+	if h.version <= k.registry.SuspendedTo() {
 		return nil, errSuspended
 	}
 	h.compile()
@@ -235,7 +233,7 @@ func (k *Keyring) checkExpiry(expires time.Time) error {
 
 // member gives someone whom the provider has identified the scopes of all their groups.
 func (k *Keyring) member(who *identity) (*access.Caller, error) {
-	if k.suspended != 0 && slices.ContainsFunc(who.groups, func(name string) bool { return k.isSuspended(k.table.Get(groupKey + name)) }) {
+	if upTo := k.registry.SuspendedTo(); upTo != 0 && IsSuspended(oldestOfGroups(&k.table, who.groups), upTo) {
 		return nil, errSuspended
 	}
 	if known := who.scoped.Load(); known != nil && known.digest == k.table.Digest() {
@@ -255,10 +253,6 @@ func (k *Keyring) member(who *identity) (*access.Caller, error) {
 	return caller, k.checkExpiry(who.expires)
 }
 
-func (k *Keyring) isSuspended(grant registry.Item) bool {
-	return len(grant.Value) > 0 && grant.Version <= k.suspended
-}
-
 // grantOf allows nothing for an empty value.
 func grantOf(value []byte) (g access.Grant) {
 	_ = json.Unmarshal(value[min(len(value), sha256.Size):], &g)
@@ -276,7 +270,7 @@ func (k *Keyring) confirm(ctx context.Context) error {
 		if err == nil {
 			k.mu.Lock()
 			defer k.mu.Unlock()
-			k.terms, k.suspended, k.confirmed, k.wall = &terms, terms.SuspendedTo, began, wall
+			k.terms, k.confirmed, k.wall = &terms, began, wall
 		}
 		return err
 	})

@@ -28,9 +28,8 @@ func scopeOfGroups(grants *registry.Table, names []string) (all access.Grant, gr
 	return all, groups
 }
 
-// ScopeLeft returns what someone may do now who had some access.Caller.Groups. If those are unknown, any group may be theirs.
-// It fails if the cluster knows nothing of them, as after a restore without tokens.
-func ScopeLeft(grants *registry.Table, groups map[string]string) (_ access.Grant, isKnown bool) {
+// possibleGroups returns the names of some access.Caller.Groups. If those are unknown, it may be any group.
+func possibleGroups(grants *registry.Table, groups map[string]string) []string {
 	names := slices.Sorted(maps.Keys(groups))
 	if len(groups) == 0 {
 		for _, it := range grants.Items() {
@@ -39,6 +38,13 @@ func ScopeLeft(grants *registry.Table, groups map[string]string) (_ access.Grant
 			}
 		}
 	}
+	return names
+}
+
+// ScopeLeft returns what someone may do now who had some access.Caller.Groups.
+// It fails if the cluster knows nothing of them, as after a restore without tokens.
+func ScopeLeft(grants *registry.Table, groups map[string]string) (_ access.Grant, isKnown bool) {
+	names := possibleGroups(grants, groups)
 	left, _ := scopeOfGroups(grants, names)
 	return left, slices.ContainsFunc(names, func(name string) bool {
 		return grants.Get(groupKey+name).Version != 0 || len(grants.Get(groups[name]).Value) > 0

@@ -18,6 +18,7 @@ type Registry interface {
 	Put(ctx context.Context, put *registry.Put) (*registry.Outcome, error)
 	Scan(ctx context.Context, space registry.Space, after uint64) (*registry.Page, error)
 	Terms(ctx context.Context) (registry.Terms, error)
+	SuspendedTo() uint64
 	AnnounceRevocation(ctx context.Context) error
 	ResumeGrants(ctx context.Context) error
 }

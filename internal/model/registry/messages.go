@@ -100,4 +100,6 @@ type Page struct {
 	Items  []Item
 	More   bool
 	Digest uint64 // see Table.Digest
+	// Restarted says that the group has restarted since the Scan's index, which a cut now shows.
+	Restarted bool
 }

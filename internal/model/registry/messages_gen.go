@@ -275,8 +275,8 @@ func (z *Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
 	for za0001 := range z.Items {
 		// array header, size 3
@@ -287,6 +287,7 @@ func (z *Page) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.More)
 	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendBool(o, z.Restarted)
 	return
 }
 
@@ -370,6 +371,14 @@ func (z *Page) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Restarted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restarted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -388,7 +397,7 @@ func (z *Page) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += 1 + msgp.StringPrefixSize + len(z.Items[za0001].Key) + msgp.BytesPrefixSize + len(z.Items[za0001].Value) + msgp.Uint64Size
 	}
-	s += msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -110,9 +110,15 @@ func (s *Service) propose(ctx context.Context, req *request) (*news, error) {
 }
 
 func (s *Service) cover(ctx context.Context, lists [][]cluster.Position) (struct{}, error) {
-	if positions := uncovered(s.state.news(^uint64(0), 0).Cut, lists); len(positions) > 0 {
+	cut := s.state.news(^uint64(0), 0).Cut
+	if positions := uncovered(cut, lists); len(positions) > 0 {
 		if s.cfg.Host.Status(cluster.ControlGroup).AwaitsSecond {
 			return struct{}{}, cluster.Errorf(cluster.Unavailable, "the control group waits for a second voter")
+		}
+		if first := positions[0]; int(first.Group) < len(cut) { // the registry's group sorts first
+			if err := s.client.SuspendIfOverridden(ctx, cut[first.Group], first); err != nil {
+				return struct{}{}, err
+			}
 		}
 		return struct{}{}, s.commit(ctx, &command{Cover: positions})
 	}

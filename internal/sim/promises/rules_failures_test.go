@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/accounts"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -160,6 +161,16 @@ func TestResultsLeaveRoomInTheIndex(t *testing.T) {
 	}
 }
 
+// passDays moves all clocks on, and lets expiry run before and after.
+func (r *rig) passDays(days int) {
+	r.Sleep(2 * time.Minute)
+	for _, m := range r.InService() {
+		m.Process.Skew += time.Duration(days) * 24 * time.Hour
+		m.MaxSkew = m.Process.Skew
+	}
+	r.Sleep(2 * time.Minute)
+}
+
 // Either the token expires, or a series cannot be stored.
 func TestPointsWaitAWeekAtMostForTheRuleOfOneWhoIsNoAdmin(t *testing.T) {
 	t.Parallel()
@@ -173,22 +184,42 @@ func TestPointsWaitAWeekAtMostForTheRuleOfOneWhoIsNoAdmin(t *testing.T) {
 			r.put(field, 0, at, 0, 1)
 			r.applyRulesAs(owner, hourlyRule)
 			r.keepPlant(time.Hour)
-			passDays := func(days int) {
-				r.Sleep(2 * time.Minute)
-				for _, m := range r.Machines {
-					m.Process.Skew += time.Duration(days) * 24 * time.Hour
-					m.MaxSkew = m.Process.Skew
-				}
-				r.Sleep(2 * time.Minute)
-			}
-			passDays(6)
+			r.passDays(6)
 			r.Must(r.hasPoints(field, map[int64]float64{at: 1})())
-			if passDays(2); owner.Admin {
+			if r.passDays(2); owner.Admin {
 				r.Must(r.hasPoints(field, map[int64]float64{at: 1})())
 			} else {
 				r.Await(5*time.Minute, r.hasPoints(field, nil))
 			}
 		})
+	})
+}
+
+func TestARuleThatHasRunAgainGetsAnotherWeek(t *testing.T) {
+	t.Parallel()
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
+		all := []string{"{}"}
+		setWrite := func(write []string) {
+			r.Must(r.withKeyring(r.Any(), func(ctx context.Context, keys *accounts.Keyring) error {
+				return keys.SetGroup(ctx, &access.Grant{Name: "staff", Read: all, Write: write})
+			}))
+			r.Sleep(2 * time.Minute)
+		}
+		setWrite(all)
+		r.applyRulesAs(access.Grant{Name: "sso:ann", Read: all, Write: all}, hourlyRule)
+		r.keepPlant(time.Hour)
+		setWrite(nil)
+		r.put("a", 0, r.wall(), 0, 1)
+		r.Sleep(2 * time.Minute)
+		setWrite(all)
+		r.passDays(8)
+		setWrite(nil)
+		at := r.wall() - r.wall()%int64(time.Hour)
+		r.put("b", 0, at, 0, 7)
+		r.passDays(1)
+		setWrite(all)
+		r.Await(5*time.Minute, r.hasPoints("b_sum", map[int64]float64{at: 7}))
+		return nil
 	})
 }
 

@@ -57,7 +57,11 @@ func (s *Service) serveScan(ctx context.Context, scan *registry.Scan) (*registry
 	if err != nil {
 		return nil, err
 	}
-	return r.state.RegistryPage(scan.Space, scan.After), nil
+	page := r.state.RegistryPage(scan.Space, scan.After)
+	if applied := r.state.Stats().Applied; cluster.Leapt(scan.Index, applied) { // the cover suspends the grants, if it must
+		page.Restarted, err = true, r.cover(ctx, applied)
+	}
+	return page, err
 }
 
 // Registry is state.State.Registry of a group that this node leads.

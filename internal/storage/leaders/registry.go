@@ -30,12 +30,17 @@ func (c *Client) Put(ctx context.Context, put *registry.Put) (*registry.Outcome,
 }
 
 // Scan returns the next items of a table. With the last page they include every Put that had ended before this call.
+// SuspendedTo then has any suspension that they need.
 func (c *Client) Scan(ctx context.Context, space registry.Space, after uint64) (*registry.Page, error) {
 	cut, err := c.Control.ReadCut(ctx)
 	if err != nil {
 		return new(registry.Page), err
 	}
-	return route.Call(ctx, c.Router, registry.Group, ScanMethod, &registry.Scan{Space: space, After: after, Index: cut[registry.Group]})
+	page, err := route.Call(ctx, c.Router, registry.Group, ScanMethod, &registry.Scan{Space: space, After: after, Index: cut[registry.Group]})
+	if err == nil && page.Restarted {
+		_, err = c.Control.ReadCut(ctx) // brings the latest topology
+	}
+	return page, err
 }
 
 // ReadTable returns a copy of one, with every Put that had ended before this call.
@@ -60,6 +65,9 @@ func (c *Client) Terms(ctx context.Context) (registry.Terms, error) {
 	t := c.Control.Topology()
 	return registry.Terms{Revocations: t.Revocations, SuspendedTo: t.SuspendedGrants}, err
 }
+
+// SuspendedTo is cluster.Topology.SuspendedGrants, as this node knows it. It never waits.
+func (c *Client) SuspendedTo() uint64 { return c.Control.Topology().SuspendedGrants }
 
 // ResumeGrants ends their suspension.
 func (c *Client) ResumeGrants(ctx context.Context) error {
