@@ -17,6 +17,7 @@ The options that lost were reasoned about, and not built.
 | Which changes are live | The last hour's, for a rule with holds | The last five minutes', as for others: each point of a late device would put its alert's start in doubt, and a round would read back to it |
 | A silence in another group | Its length is enough once it is open or stored | Handing outages over with each device: elections and restores would still need a rule of their own |
 | Expiry or a delete | The lost spans that no delete has named | The spared value: a dead device loses it. A flag that deletes set: it would have to move with the device |
+| Which values held when a device died | The entry that takes a spared value puts it in the series' record of lost spans, which deletes, moves, renames and backups already handle | Keeping it spared: a reader's alert would change what others get from `states`. Keeping it in the watch: backups lack that. Storing only until when it holds: `a > b` needs `b` to judge a late `a`. Inferring it from lost times, which was built first and gave [three wrong answers](bugs/expiry_ends_a_dead_devices_episode.md) |
 | Alerts after a restore | Stored episodes with no end | Watches in backups: those of earlier releases lack them, and a standby would have to follow them |
 | Which series are rules' output | The claims that each group logs before a rule is stored | A list in the alert's selector: new statistics would page in the second before every group had it |
 | Labels that Alertmanager refuses | The old spelling, and `_device` | An escape for each character: routes on `wind_farm` would stop matching |
@@ -27,6 +28,8 @@ The options that lost were reasoned about, and not built.
 - An alert that waits for late points takes a second `states` query each round, over the new times only.
 - A close stays in its group's state for five minutes, and is posted about 35 times. Each post opens a connection.
 - A group's first round of a rule asks for each device's last episode. A rule of silence that begins anew reads the points between its first and last episodes.
+- A recorded value takes 48 bytes and its text, and every record of lost spans 8 more in memory and one on disk. While such a value holds, a round asks one query for each input in place of one in all, and one for the inputs' next points.
+- A group's first round of a rule makes two more calls for each 512 devices that have no episode.
 - The series of a dead device stay in the index while its alert is open.
 
 ## Left

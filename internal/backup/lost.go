@@ -69,7 +69,8 @@ func (b *lossBook) add(all ...retention.Lost) {
 		b.named[lost.Series] = retention.Lost{
 			Series: lost.Series, Spans: known.Spans.Union(lost.Spans), Undeleted: known.Undeleted.Union(lost.Undeleted),
 			Sent: known.Sent.Union(lost.Sent), Erased: known.Erased.Union(lost.Erased),
-		}
+			Value: known.Value,
+		}.WithValue(lost.Value)
 	}
 }
 

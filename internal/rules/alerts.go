@@ -49,6 +49,11 @@ func (r *round) liveAlerts(ctx context.Context) error {
 			a.older[m.Device] = true
 		}
 	}
+	if r.patient != nil { // the values of a device may hold on, though its last point is deleted
+		for _, m := range slices.Concat(r.watch.Taken, r.watch.Backlog) {
+			devices = append(devices, m.Device)
+		}
+	}
 	var marks []rule.Mark
 	for _, device := range devices {
 		if d := a.screen.devices[device]; d != nil && d.round == r.watch.Round {
@@ -79,8 +84,8 @@ func (r *round) liveAlerts(ctx context.Context) error {
 // finding is when a condition holds on one device, from just before the span of its job on.
 type finding struct {
 	job
-	spans []rule.Span
-	// The first of those may have begun before that. It is then cut short if it is partial, and known if the last round had its start.
+	failing, spans []rule.Span
+	// The first of the spans may have begun before that. It is then cut short if it is partial, and known if the last round had its start.
 	partial, known bool
 	// What follows for its alert, which has no device if there is none.
 	holding rule.Holding
@@ -96,7 +101,8 @@ func (a *alerting) evaluate(ctx context.Context, batch []job) error {
 	findings := make([]finding, len(batch))
 	for i, j := range batch {
 		f, was := &findings[i], a.was[j.device]
-		f.job, f.spans = j, slices.DeleteFunc(found[j.device], func(s rule.Span) bool { return s.To < j.From })
+		f.job, f.failing = j, found.failing[j.device]
+		f.spans = slices.DeleteFunc(found.holding[j.device], func(s rule.Span) bool { return s.To < j.From })
 		switch {
 		case len(f.spans) == 0 || f.spans[0].From >= j.From:
 		case a.Alert.IsSilence() || f.spans[0].From > from:
@@ -199,7 +205,7 @@ func (a *alerting) stepBack(ctx context.Context, batch []*finding, step int64) e
 		return err
 	}
 	for _, f := range batch {
-		if own := found[f.device]; len(own) > 0 && own[len(own)-1].To == to {
+		if own := found.holding[f.device]; len(own) > 0 && own[len(own)-1].To == to {
 			f.spans[0].From = own[len(own)-1].From
 		}
 		f.known = false // so its start is stored
@@ -228,7 +234,7 @@ func (a *alerting) episodesOf(f *finding) (res result, mayDiffer bool) {
 	if goesOn && !f.partial && (a.mayBeStored() || a.isEpisodeOn(f.device, f.spans[0]) != f.known || isRecent && !f.known) {
 		res.source.From = f.spans[0].From
 	}
-	res.points, res.episodes = a.transitions(f.spans, res.source), f.spans
+	res.points, res.episodes, res.failing = a.transitions(f.spans, res.source), f.spans, f.failing
 	isExplained := goesOn && a.isEpisodeOn(f.device, f.spans[0]) || a.older[f.device] && !a.leavesOnlyItsStart(f) || len(res.points) > 0 && res.points[0].T == f.From
 	isExplained = isExplained || f.holding.Open && f.holding.Until == 0 && len(f.spans) == 0 // its points have expired
 	if was.Open && was.Until == 0 && was.Since < res.source.From && !isExplained {           // it has ended by no change of points, but of the rule
@@ -300,20 +306,21 @@ func (r *round) olderAlerts(ctx context.Context, batch []job) error {
 	if err != nil {
 		return err
 	}
-	if _, err := r.recallStarts(ctx, batch, found); err != nil {
+	if _, err := r.recallStarts(ctx, batch, found.holding); err != nil {
 		return err
 	}
 	var results []result
 	for _, j := range batch {
 		changed := widen(j.Span, 1)
 		j.Span = widen(j.Span, reach)
-		for _, s := range found[j.device] {
+		own := found.holding[j.device]
+		for _, s := range own {
 			if r.Alert.IsSilence() && !s.Meet(changed).Empty() {
 				j.Span = j.Hull(widen(s, 0))
 			}
 		}
-		points := r.transitions(found[j.device], j)
-		results = append(results, result{series: episodesOf(r.Name, j.device), source: j, points: points, episodes: found[j.device]})
+		points := r.transitions(own, j)
+		results = append(results, result{series: episodesOf(r.Name, j.device), source: j, points: points, episodes: own, failing: found.failing[j.device]})
 		if len(points) > 0 && points[len(points)-1].T >= r.liveFrom {
 			delete(r.task.screen.devices, j.device)
 		}

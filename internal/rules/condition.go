@@ -37,25 +37,35 @@ func (e *evaluator) holds(ctx context.Context, batch []job, within rule.Span) (s
 // truth has the spans in which a condition holds, and those in which it is false. At other times it is unknown.
 type truth struct{ holding, failing spans }
 
-// states cuts them to the span that is asked about.
-func (e *evaluator) states(ctx context.Context, condition *chart.Derived, batch []job, within rule.Span) (truth, error) {
-	devices, found := make([]series.Device, len(batch)), truth{spans{}, spans{}}
-	for i, j := range batch {
-		devices[i] = j.device
+func (t truth) add(device series.Device, s stretch) {
+	if s.v == 0 {
+		t.failing.add(device, s.Span)
+	} else {
+		t.holding.add(device, s.Span)
 	}
-	return found, halving(devices, func(some []series.Device) error { return e.addStates(ctx, found, condition, some, within) })
 }
 
-func (e *evaluator) addStates(ctx context.Context, found truth, condition *chart.Derived, devices []series.Device, within rule.Span) error {
+// states cuts them to the span that is asked about.
+func (e *evaluator) states(ctx context.Context, condition *chart.Derived, batch []job, within rule.Span) (truth, error) {
+	found := truth{spans{}, spans{}}
+	return found, e.eachState(ctx, condition, devicesOf(batch), within, found.add)
+}
+
+// eachState visits the values of a formula on some devices, those of each by time.
+func (e *evaluator) eachState(ctx context.Context, of *chart.Derived, devices []series.Device, within rule.Span, visit func(series.Device, stretch)) error {
+	return halving(devices, func(some []series.Device) error { return e.askStates(ctx, of, some, within, visit) })
+}
+
+func (e *evaluator) askStates(ctx context.Context, of *chart.Derived, devices []series.Device, within rule.Span, visit func(series.Device, stretch)) error {
 	req := &chart.StatesRequest{Scope: e.scope(within)}
-	req.Derived = []chart.Derived{*condition}
+	req.Derived = []chart.Derived{*of}
 	req.Derived[0].Among = devices
 	answer, err := e.Query.States(access.With(ctx, e.caller), req)
 	if middle := within.From + int64(within.Length()/2); cluster.Is(err, cluster.OverBudget) && len(devices) == 1 && middle > within.From {
-		if err := e.addStates(ctx, found, condition, devices, rule.Span{From: within.From, To: middle}); err != nil {
+		if err := e.askStates(ctx, of, devices, rule.Span{From: within.From, To: middle}, visit); err != nil {
 			return err
 		}
-		return e.addStates(ctx, found, condition, devices, rule.Span{From: middle, To: within.To})
+		return e.askStates(ctx, of, devices, rule.Span{From: middle, To: within.To}, visit)
 	}
 	if err != nil {
 		return err
@@ -63,11 +73,7 @@ func (e *evaluator) addStates(ctx context.Context, found truth, condition *chart
 	defer answer.Release()
 	for _, row := range answer.Rows {
 		for i := row.From; i < row.To; i++ {
-			into := found.holding
-			if answer.V[i] == 0 {
-				into = found.failing
-			}
-			into.add(row.Series.Device, rule.Span{From: answer.From[i], To: answer.To[i]})
+			visit(row.Series.Device, stretch{rule.Span{From: answer.From[i], To: answer.To[i]}, answer.V[i]})
 		}
 	}
 	return nil

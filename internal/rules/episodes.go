@@ -74,7 +74,9 @@ func (r *round) findDoubt(ctx context.Context, results []result) error {
 			continue
 		}
 		s.of.doubt = timesOf(append(s.of.doubt, rule.Including(s.most.From, rule.Shift(last, r.lasting())).Meet(s.most)))
-		s.of.knownFrom = append(s.of.knownFrom, last)
+		if s.of.knownFrom = append(s.of.knownFrom, last); !r.Alert.IsSilence() {
+			s.of.unknown = timesOf(append(s.of.unknown, rule.Span{From: s.most.From, To: last}.Meet(s.most)))
+		}
 	}
 	for i := 0; i < len(results) && !r.Alert.IsSilence(); i++ {
 		r.addClosings(&results[i])

@@ -19,6 +19,8 @@ type finality struct {
 	final times
 	// In doubt, episodes rest on a value that is lost. A rule erases none there, and adds only what continues the stored ones.
 	doubt times
+	// At unknown times, which are in doubt, an input's value is lost. It may carry an earlier episode on, unless the condition is false.
+	unknown times
 	// After all points of an input, only the end of an episode is in doubt that began while any such input still had some.
 	afterAll  times
 	lostUntil int64
@@ -120,7 +122,7 @@ func (res *result) merged(old []chart.Point, before *chart.Point) (all []chart.P
 			isTaken, repeats := before != nil && before.T == p.T, before != nil && before.V == p.V
 			isNeedless := (before == nil || repeats) && slices.Contains(res.closings, p.T)
 			isDoubtful := res.doubt.has(p.T) || res.afterAll.has(p.T) && (restsOnLost(before) || repeats && before.T == lastEnd)
-			if isTaken || isNeedless || res.final.has(p.T) || repeats && isDoubtful {
+			if isTaken || isNeedless || res.final.has(p.T) || repeats && isDoubtful || res.mayGoOn(before, p) {
 				continue
 			}
 		}
@@ -128,6 +130,12 @@ func (res *result) merged(old []chart.Point, before *chart.Point) (all []chart.P
 		before = &all[len(all)-1]
 	}
 	return all
+}
+
+// mayGoOn reports whether a point ends an episode only for lack of a value that was lost after its start, which may be nil.
+func (res *result) mayGoOn(start *chart.Point, p chart.Point) bool {
+	unknown, isIn := res.unknown.around(p.T)
+	return isIn && p.V == 0 && start != nil && start.T < unknown.From && !res.failing.has(p.T) && !slices.Contains(res.closings, p.T)
 }
 
 // findFinal comes after the results were worked out, so it knows of all points that they lack. It drops those of devices that have left.

@@ -105,7 +105,7 @@ func (a *alerting) awaitLatePoints(ctx context.Context, findings []finding) erro
 		if own := found.holding[f.device]; len(own) > 0 && own[len(own)-1].To == a.horizon {
 			unended = own[len(own)-1].From
 		}
-		if was.Open && len(found.failing[f.device]) == 0 && a.hasExpired(f, a.horizon-by, unended) {
+		if was.Open && len(found.failing[f.device]) == 0 && f.hasExpired(a.horizon-by, unended) {
 			unended = math.MinInt64
 		}
 		if late, isDue := a.lateHolding(f, unended, newest); isDue {
@@ -115,7 +115,7 @@ func (a *alerting) awaitLatePoints(ctx context.Context, findings []finding) erro
 			if was.Until == 0 || len(f.spans) > 0 { // its start no longer tells that of any span
 				f.holding.Stale = true
 			}
-			if was.Until == 0 && (a.longestHold() > 0 || len(f.spans) > 0) { // a value with no limit would still hold, had it not expired
+			if was.Until == 0 && (!f.hasExpired(a.horizon, math.MinInt64) && a.longestHold() > 0 || len(f.spans) > 0) {
 				f.holding.Until = f.From
 			}
 		}
@@ -127,7 +127,7 @@ func (a *alerting) awaitLatePoints(ctx context.Context, findings []finding) erro
 func (a *alerting) mayStayOpen(f *finding) bool {
 	was := a.was[f.device]
 	return was.Open && (was.Until != 0 || len(f.spans) == 0 || f.spans[0].From >= f.From || a.isEpisode(f.spans[0]) ||
-		a.hasExpired(f, math.MinInt64, f.spans[0].From))
+		f.hasExpired(math.MinInt64, f.spans[0].From))
 }
 
 func (a *alerting) mayOpenLate(f *finding) bool {
@@ -150,8 +150,9 @@ func (a *alerting) lateHolding(f *finding, unended int64, newest map[series.Seri
 	return rule.Holding{Device: f.device, Since: last.From, Open: true, Partial: n == 0 && f.partial, Until: last.To}, wasDue && unended < last.To
 }
 
-// expiry is what is left of a device that has lost points since its alert opened.
-type expiry struct{ lastLost, firstLeft int64 }
+// expiry is what is left of a device whose alert is open, and rests on lost values that no record has kept. That is rare: it may have
+// died while it moved, or its rule may have come to read other fields.
+type expiry struct{ holdsUntil, firstLeft int64 }
 
 // findExpired notes that for the findings whose alerts may close.
 func (a *alerting) findExpired(ctx context.Context, findings []finding) error {
@@ -161,8 +162,8 @@ func (a *alerting) findExpired(ctx context.Context, findings []finding) error {
 	)
 	for i := range findings {
 		if f, was := &findings[i], a.was[findings[i].device]; was.Open && !f.holding.Open {
-			if last, has := a.group.State.LastLost(a.Name, f.device); has && last >= was.Since {
-				f.expiry, expired, batch = &expiry{last, math.MaxInt64}, append(expired, f), append(batch, f.job)
+			if until, has := a.unknownUntil(f.device, was.Since); has {
+				f.expiry, expired, batch = &expiry{until, math.MaxInt64}, append(expired, f), append(batch, f.job)
 			}
 		}
 	}
@@ -177,8 +178,21 @@ func (a *alerting) findExpired(ctx context.Context, findings []finding) error {
 	return err
 }
 
-// hasExpired reports whether all points of a finding's device before one time are lost, although their values would have held
+// unknownUntil returns up to when such values of a device may hold. It fails unless one is from some time or later.
+func (r *round) unknownUntil(device series.Device, since int64) (until int64, has bool) {
+	until = math.MinInt64
+	for _, v := range r.group.State.LostValues(r.Name, []series.Device{device}, r.fields) {
+		for _, in := range r.patient.Inputs {
+			if !v.Value.Has && seriesNameOf(in) == v.Series.Name {
+				until, has = max(until, min(v.Until, rule.Shift(v.Value.T, in.Hold))), has || v.Value.T >= since
+			}
+		}
+	}
+	return until, has
+}
+
+// hasExpired reports whether all points of a finding's device before one time are lost, although their values may have held
 // past another.
-func (a *alerting) hasExpired(f *finding, past, before int64) bool {
-	return f.expiry != nil && f.expiry.firstLeft >= before && (a.longestHold() == 0 || rule.Shift(f.expiry.lastLost, a.longestHold()) > past)
+func (f *finding) hasExpired(past, before int64) bool {
+	return f.expiry != nil && f.expiry.firstLeft >= before && f.expiry.holdsUntil > past
 }

@@ -8,8 +8,10 @@ import (
 
 	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -68,10 +70,51 @@ func (r *round) unendedOn(ctx context.Context, devices []series.Device) (open []
 		probes[i] = probe{res.series, math.MaxInt64}
 	}
 	lasts, err := r.nearest(ctx, access.Unlimited, probes, chart.Last)
+	if err == nil {
+		err = r.addExpiredStarts(ctx, results, lasts)
+	}
 	for i, last := range lasts {
 		if last != nil && last.V == 1 {
 			open = append(open, rule.Holding{Device: results[i].source.device, Since: last.T, Open: true, Stale: true})
 		}
 	}
 	return open, err
+}
+
+// addExpiredStarts gives the results that have no last point the one that has expired. A later end may have been too old to store, so
+// that only counts where the round can judge the condition.
+func (r *round) addExpiredStarts(ctx context.Context, results []result, lasts []*chart.Point) error {
+	places, devices := map[series.Series]int{}, []series.Device{}
+	for i, res := range results {
+		isUnknown := false
+		if r.patient != nil {
+			_, isUnknown = r.unknownUntil(res.source.device, math.MinInt64)
+		}
+		if lasts[i] == nil && !isUnknown {
+			places[res.series], devices = i, append(devices, res.series.Device)
+		}
+	}
+	if slices.Sort(devices); len(devices) == 0 {
+		return nil
+	}
+	own := []string{"{" + series.NameLabel + "=" + series.Quote(r.Name) + "}"}
+	values, err := r.Leaders.ListSpared(ctx, leaders.SparedRequest{Selectors: own, Devices: devices, First: math.MinInt64, Last: math.MaxInt64})
+	if err != nil {
+		return err
+	}
+	// A spared value may enter the record meanwhile, so that is read second.
+	records, err := r.Leaders.ReadLost(ctx, nil, leaders.LostRequest{
+		Exact: slices.SortedFunc(maps.Keys(places), series.Compare), First: math.MinInt64, Last: math.MaxInt64,
+	})
+	for _, lost := range records {
+		if lost.Value != nil {
+			values = append(values, retention.Spared{Series: lost.Series, Value: *lost.Value})
+		}
+	}
+	for _, v := range values {
+		if i, isAsked := places[v.Series]; isAsked && (lasts[i] == nil || lasts[i].T < v.Value.T) {
+			lasts[i] = &chart.Point{T: v.Value.T, V: v.Value.V}
+		}
+	}
+	return err
 }

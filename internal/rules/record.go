@@ -22,6 +22,7 @@ type result struct {
 	source   job
 	points   []chart.Point
 	episodes []rule.Span // in which an alert's condition holds, even if too briefly
+	failing  times       // in which it is false
 	adopts   bool        // see adopt.go
 	compares bool        // it adds no silence that is not stored
 	finality

@@ -116,7 +116,13 @@ func (r *round) historyEnd() int64 {
 func (r *round) mayBeStored() bool { return r.inDoubt || r.watch.Due < r.watch.Reached }
 
 func (r *round) jobOf(device series.Device, span rule.Span) job {
-	return job{span, device, r.group.State.WatchedNames(r.Name, device)}
+	names := r.group.State.WatchedNames(r.Name, device)
+	for _, v := range r.recordedValues([]series.Device{device}) { // whose series may have left the index
+		if !slices.Contains(names, v.Series.Name) {
+			names = append(names, v.Series.Name)
+		}
+	}
+	return job{span, device, names}
 }
 
 // inBatches does the live jobs a few at a time, each batch in a turn. If they are many, it spreads them evenly over so long.

@@ -109,6 +109,9 @@ func (a *alerting) isQuiet(device series.Device, from int64, changed bool) bool 
 		d.carried, d.carriedTo = nil, due-1<<bits.Len64(uint64(d.slack)) // so that few queries serve all devices
 		return false
 	}
+	if s.points.Lacking && len(a.recordedValues([]series.Device{device})) > 0 {
+		return false
+	}
 	s.findLacking(a.group.State, device, a.horizon)
 	return s.isFalse(a.derived.Expr, d, from, max(due-d.slack, d.carriedTo)) && from > d.quietFrom
 }

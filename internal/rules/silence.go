@@ -50,11 +50,14 @@ func (r *round) noteSilent(holdings []rule.Holding) {
 	}
 }
 
-// holds looks again if the point before an open silence has expired meanwhile.
-func (r *round) holds(ctx context.Context, batch []job, within rule.Span) (spans, error) {
+// holds is the evaluator's, as if nothing had expired. It looks again if the point before an open silence has meanwhile.
+func (r *round) holds(ctx context.Context, batch []job, within rule.Span) (truth, error) {
+	if !r.Alert.IsSilence() {
+		return r.states(ctx, r.derived, batch, within)
+	}
 	for r.noteLostPoints(batch); ; {
 		if found, err := r.evaluator.holds(ctx, batch, within); err != nil || !r.noteLostPoints(batch) {
-			return found, err
+			return truth{holding: found}, err
 		}
 	}
 }
@@ -150,7 +153,7 @@ func (r *round) compareSilences(ctx context.Context, batch []job) error {
 	var results []result
 	for _, j := range batch {
 		res, first := result{series: episodesOf(r.Name, j.device), source: j, compares: true}, from[j.device]
-		for _, gap := range found[j.device] {
+		for _, gap := range found.holding[j.device] {
 			if gap.From < first {
 				first = max(first, rule.Shift(gap.To, 1))
 			} else if !gap.Meet(around(j.Span)).Empty() {

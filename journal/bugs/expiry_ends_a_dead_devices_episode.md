@@ -1,20 +1,25 @@
-# An episode ends falsely once all of its device's points have expired
+# An episode ended falsely once all of its device's points had expired
 
-State: open
+State: fixed
 
 Covers: corrected_point_leaves_false_end, expiry_closes_alert_with_two_holds, expiry_ends_episode_of_long_hold
 
-**Found by** a tester of [the fixes to such alerts](expired_alert_ends_wrongly.md), a model, on a real node. The causes are read from the code.
+**Found by** a tester of [the fixes to such alerts](expired_alert_ends_wrongly.md), a model, on a real node. No release had it.
 
-| How it shows | Cause |
-|---|---|
-| The device sends a late cold point, which is then corrected to a hot one. The episode keeps its end, though the alert is open. That fix brought this in | `closingOf` stores the end in the time that is in doubt, where `merged` erases nothing |
-| One input holds forever and another has a hold. Expiry closes the alert, and stores an end | `hasExpired` goes by `longestHold`, which skips inputs that hold forever |
-| The hold is longer than the retention. Expiry stores an end, while the alert stays open | `awaitLatePoints` gives an alert its `Until` whenever the rule has a hold |
+**How it showed.**
 
-**Fix.** None was tried. The first fix stays, since a late cold point is far more common than its correction, and ended the episode at a wrong time without it.
-All three infer from what is left which values held when the points expired. An open alert should store, for each input, until when its last value holds.
+- A late cold point was corrected to a hot one, and the episode kept its end while the alert was open.
+- One input held forever and another had a hold. Expiry closed the alert, and stored an end.
+- The hold was longer than the retention. Expiry stored an end, while the alert stayed open.
+- With two inputs, a late cold point of one did not end both the alert and the episode. A device that returned hot got an end.
 
-**Leads, each seen once.** With two inputs that have both expired, a cold point of one closes the alert, and the episode gets no end. A dead device that returns hot gets an end, and its start only after `for`.
+**Cause.** A dead device loses its spared values. Rounds inferred from what was left which values had held, and for how long.
 
-**Test.** `TestExpiryEndsNoEpisodeOfADeadDevice` has all three as expected failures, each beside a run with no expiry.
+**Fix.** The entry that takes such a value [records it](../../docs/internals/erasing.md#recorded-values) if an alert rests on it, and rounds evaluate the condition with it.
+The inference is left for values that nothing has recorded, and goes by each input's own hold. [open-alerts.md](../open-alerts.md) has the options and the costs.
+
+**What the model found besides.** With `a OR b`, a round over history stored an end where the hold of `a` ran out, although the value of `b` there was lost and had been true. A live device had that too.
+An earlier episode now ends in such a time only where the condition is false.
+
+**Test.** `TestExpiryEndsNoEpisodeOfADeadDevice` has each case. `TestAlertsAreTheSameWithAndWithoutExpiry` gives pairs of turbines the same seeded points, markers, deletes, restarts, moves and changes of the rule, and lets only one of each expire.
+`TestAChangedAlertEndsNoEpisodeForLackOfALostValue` has the model's find.

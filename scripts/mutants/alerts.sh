@@ -7,7 +7,11 @@ mutant alerts-patience rules/late.go 'rule.Shift(in.Hold, by)' 'in.Hold' "${in[@
 mutant alerts-newest rules/alerts.go 'from = min(from, a.newestLate(device))' '_ = from' "${in[@]}" TestAnAlertWaitsAnHour
 mutant alerts-outages rules/late.go 'patience(a.horizon, a.outages)' 'patience(a.horizon, nil)' "${in[@]}" TestAnAlertOutlastsTheLoss
 mutant alerts-recall rules/recall.go 'last != nil && last.V == 1' 'last != nil && false' "${in[@]}" TestAnAlertOutlastsTheLoss
-mutant alerts-expired rules/late.go 'unended = math.MinInt64' '_ = unended' "${in[@]}" TestADeadDevicesAlertsOutlast
+mutant alerts-expired rules/late.go 'unended = math.MinInt64' '_ = unended' "${in[@]}" TestAnAlertOutlastsAChangeToFields
+mutant alerts-value storage/state/lost_value.go 'lost.Value = &value' '' "${in[@]}" TestExpiryEndsNoEpisode
+mutant alerts-value-ends rules/lost_values.go 'ends[i] = min(ends[i], t[at])' '' "${in[@]}" TestAlertsAreTheSameWithAndWithout
+mutant alerts-goes-on rules/final.go ' || res.mayGoOn(before, p)' '' "${in[@]}" TestAChangedAlertEndsNoEpisode
+mutant alerts-expired-start rules/recall.go 'err = r.addExpiredStarts(ctx, results, lasts)' '' "${in[@]}" TestAnAlertThatIsOlderThanRetention
 mutant alerts-indexed storage/state/watch_marks.go ' || w.spec.IsCurrent() && w.holdings[d.key].Open' '' "${in[@]}" TestADeadDevicesAlertsOutlast
 mutant alerts-old-labels rules/alerts.go 'was.IsOld && now.Open' 'false' "${in[@]}" TestAnAlertKeepsItsLabels
 mutant alerts-moved-close rules/notify.go 'homes.Of(e.Device) != g.Group' 'false' "${in[@]}" TestACloseMovesWithItsDevice

@@ -32,6 +32,8 @@ type Lost struct {
 	Sent Spans
 	// Erased is no loss either. It has at least the times at which such a series has had statistics deleted or replaced.
 	Erased Spans
+	// Value, if not nil, is the last point of Undeleted. An alert rested on it when its device died, and only rules read it.
+	Value *Value
 }
 
 // MayHaveLost returns the record of a series that has been without one, from its cut-off and its spared value.
@@ -54,6 +56,18 @@ func (l Lost) Empty() bool { return len(l.Spans)+len(l.Rules)+len(l.Sent)+len(l.
 func (l Lost) Within(first, last int64) Lost {
 	l.Spans, l.Undeleted = l.Spans.Within(first, last), l.Undeleted.Within(first, last)
 	l.Sent, l.Erased = l.Sent.Within(first, last), l.Erased.Within(first, last)
+	return l.WithValue(nil)
+}
+
+// WithValue returns the record with whichever is the last point of its Undeleted: its own Value, another that may be nil, or none.
+func (l Lost) WithValue(other *Value) Lost {
+	last, has := l.Undeleted.End()
+	if l.Value == nil || l.Value.T != last {
+		l.Value = other
+	}
+	if l.Value != nil && (!has || l.Value.T != last) {
+		l.Value = nil
+	}
 	return l
 }
 
@@ -76,10 +90,11 @@ func (l Lost) WithUnread(part, run Span) Lost {
 	return l
 }
 
-// SameTimes reports whether two records have equal Spans, Undeleted, Sent and Erased.
+// SameTimes reports whether two records have equal Spans, Undeleted, Sent and Erased, and both a Value or neither.
 func (l Lost) SameTimes(other Lost) bool {
 	return slices.Equal(l.Spans, other.Spans) && slices.Equal(l.Undeleted, other.Undeleted) && slices.Equal(l.Sent, other.Sent) &&
-		slices.Equal(l.Erased, other.Erased)
+		slices.Equal(l.Erased, other.Erased) &&
+		(l.Value == nil) == (other.Value == nil)
 }
 
 // Sound reports whether all its spans are in order.

@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Lost) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Series")
@@ -51,6 +51,15 @@ func (z *Lost) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendInt64(o, z.Erased[za0005].First)
 		o = msgp.AppendInt64(o, z.Erased[za0005].Last)
+	}
+	if z.Value == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Value.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
 	}
 	return
 }
@@ -281,6 +290,25 @@ func (z *Lost) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Value = nil
+		} else {
+			if z.Value == nil {
+				z.Value = new(Value)
+			}
+			bts, err = z.Value.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -300,6 +328,11 @@ func (z *Lost) Msgsize() (s int) {
 		s += z.Rules[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Sent) * (12 + msgp.Int64Size + msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Erased) * (12 + msgp.Int64Size + msgp.Int64Size))
+	if z.Value == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Value.Msgsize()
+	}
 	return
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -120,22 +119,38 @@ func TestAnAlertThatHasOutlastedItsPointsEndsAsItWouldHave(t *testing.T) {
 	})
 }
 
+// The series of P1's episodes keeps its spared value, as another alert's episodes keep their device alive.
 func TestAnAlertThatIsOlderThanRetentionOutlastsARestore(t *testing.T) {
-	var broken error
-	besideBackup(t, func(h *storeHistory, r *rig) {
-		r.put("power", 0, secondsIn(-7200), 0, 1)
-		r.applyRules(silenceRule("1m"))
-		r.Await(time.Minute, r.hasPoints("silent", map[int64]float64{secondsIn(-7200) + 1: 1}))
-		r.Must(r.changeRules(r.Any(), admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: time.Hour}}))
-		r.Sleep(3 * time.Minute)
-		r.Must(r.isFiring("silent P0")())
-		h.backUp(r, false)
-	}, func(_ storeHistory, r *rig) {
-		r.expect(true, backups.Request{Action: backups.Restore})
-		r.Sleep(2 * time.Minute)
-		broken = r.isFiring("silent P0")()
-	})
-	knownbug.Expect(t, "restore_drops_alert_older_than_retention", broken, `Alertmanager has \[\], want \["silent P0"\]`)
+	open := map[string]int64{"silent P0": secondsIn(-7200), "hot P1": secondsIn(-9000), "hot P2": secondsIn(-9000), "silent P1": secondsIn(-60)}
+	firing := []string{"hot P1", "hot P2", "silent P0", "silent P1"}
+	for name, takeOver := range map[string]func(storeHistory, *rig){
+		"restored": func(_ storeHistory, r *rig) { r.expect(true, backups.Request{Action: backups.Restore}) },
+		"promoted": func(past storeHistory, r *rig) { r.followAll(past); (&secondSite{rig: r}).promote() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			besideBackup(t, func(h *storeHistory, r *rig) {
+				r.put("power", 0, secondsIn(-7200), 0, 1)
+				r.put("power", 1, secondsIn(-60), 0, 1)
+				r.put("a", 1, secondsIn(-9000), time.Minute, 9, 9)
+				r.put("a", 2, secondsIn(-9000), time.Minute, 9, 9)
+				r.put("a", 3, secondsIn(-9000), time.Minute, 9, 0)
+				r.applyRules(silenceRule("1m"))
+				r.applyRules(hotRule)
+				r.Await(2*time.Minute, r.isFiring(firing...))
+				r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
+				r.Must(r.changeRules(r.Any(), admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: time.Hour}}))
+				r.Must(r.keepsFiring(3 * time.Minute))
+				h.backUp(r, true)
+			}, func(past storeHistory, r *rig) {
+				takeOver(past, r)
+				r.Await(time.Minute, r.isFiring(firing...))
+				r.Must(cmp.Or(r.keepsFiring(2*time.Minute), r.hasAlerts(open)()))
+				r.put("power", 0, r.wall(), 0, 1)
+				r.put("a", 2, r.wall(), 0, 0)
+				r.Await(10*time.Second, r.isFiring("hot P1", "silent P1"))
+			})
+		})
+	}
 }
 
 // While a new leader is in doubt, its rounds go over times whose points expire meanwhile.

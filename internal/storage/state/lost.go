@@ -14,7 +14,7 @@ import (
 // when the purge time passes them or an entry erases them.
 
 const (
-	lossBytes = 160 // of a loss, with its share of the map
+	lossBytes = 168 // of a loss, with its share of the map
 	spanBytes = 16
 )
 
@@ -23,24 +23,25 @@ type loss struct {
 	index            uint64
 	spans, undeleted retention.Spans
 	sent, erased     retention.Spans
+	value            *retention.Value
 }
 
 func lossOf(index uint64, lost retention.Lost) loss {
 	if slices.Equal(lost.Spans, lost.Undeleted) {
 		lost.Undeleted = lost.Spans
 	}
-	return loss{index, lost.Spans, lost.Undeleted, lost.Sent, lost.Erased}
+	return loss{index, lost.Spans, lost.Undeleted, lost.Sent, lost.Erased, lost.Value}
 }
 
 func (l loss) of(name series.Series) retention.Lost {
-	return retention.Lost{Series: name, Spans: l.spans, Undeleted: l.undeleted, Sent: l.sent, Erased: l.erased}
+	return retention.Lost{Series: name, Spans: l.spans, Undeleted: l.undeleted, Sent: l.sent, Erased: l.erased, Value: l.value}
 }
 
 func (l loss) bytes() int64 {
 	if slices.Equal(l.spans, l.undeleted) {
-		return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.sent)+cap(l.erased)))
+		return int64(lossBytes + lostValueBytes(l.value) + spanBytes*(cap(l.spans)+cap(l.sent)+cap(l.erased)))
 	}
-	return int64(lossBytes + spanBytes*(cap(l.spans)+cap(l.undeleted)+cap(l.sent)+cap(l.erased)))
+	return int64(lossBytes + lostValueBytes(l.value) + spanBytes*(cap(l.spans)+cap(l.undeleted)+cap(l.sent)+cap(l.erased)))
 }
 
 type losses struct {
@@ -106,12 +107,12 @@ func bounded(lost retention.Lost, cutoff int64) retention.Lost {
 	lost.Spans, lost.Undeleted = lost.Spans.Bounded(cutoff), lost.Undeleted.Bounded(cutoff)
 	lost.Undeleted = lost.Undeleted.Less(lost.Undeleted.Less(lost.Spans)) // as they may have closed different gaps
 	lost.Sent, lost.Erased = lost.Sent.Bounded(cutoff), lost.Erased.Bounded(math.MaxInt64)
-	return lost
+	return lost.WithValue(nil)
 }
 
 func united(lost, more retention.Lost) retention.Lost {
 	lost.Spans, lost.Sent, lost.Erased = lost.Spans.Union(more.Spans), lost.Sent.Union(more.Sent), lost.Erased.Union(more.Erased)
-	return lost.With(more.Undeleted)
+	return lost.With(more.Undeleted).WithValue(more.Value)
 }
 
 // storedBounds returns a record of the points that a series stores in [first, last], as far as that takes no file.
@@ -231,10 +232,10 @@ func (s *State) givenLoss(given retention.Lost, e *Bestow) (r *record, own, next
 	} else if !s.isBrought(given.Series.Device) {
 		own.Spans = s.losses.unnamed.spans
 	}
-	if next.Series = given.Series; !e.Mirror {
-		next.Spans, next.Undeleted, next.Sent, next.Erased = own.Spans, own.Undeleted, own.Sent, own.Erased
+	if !e.Mirror {
+		next = own
 	}
-	if e.Reclaims {
+	if next.Series = given.Series; e.Reclaims {
 		next.Sent, given.Sent = next.Sent.Less(given.Sent), nil
 		next.Spans, given.Spans = withoutRegained(next, given.Spans.Within(cutoff, math.MaxInt64)), nil
 	}

@@ -43,7 +43,7 @@ func (s *State) erasesForgotten(name series.Series, e *Bestow) bool {
 func (s *State) eraseForgotten(name series.Series, span retention.Span) {
 	lost := s.losses.forgotten[name].lost()
 	lost.Undeleted = lost.Undeleted.Without(span.First, span.Last)
-	s.losses.keepByName(lost, s.Applied)
+	s.losses.keepByName(lost.WithValue(nil), s.Applied)
 	for _, other := range s.kindsOf(name.Numbers()) {
 		s.doubtValues(other)
 	}

@@ -32,6 +32,7 @@ type storedLoss struct {
 	Form             uint8
 	Spans, Undeleted retention.Spans
 	Sent, Erased     retention.Spans // whatever the form
+	Value            *retention.Value
 }
 
 // The forms of a storedLoss.
@@ -48,4 +49,5 @@ type forgottenLoss struct {
 	From             uint64 // the entry that brought it
 	Until            uint64 // the one that gave its device away, if any has
 	Sent, Erased     retention.Spans
+	Value            *retention.Value
 }

@@ -54,8 +54,8 @@ func (z KeepLosses) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *forgottenLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Series")
@@ -82,6 +82,15 @@ func (z *forgottenLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Erased")
 		return
+	}
+	if z.Value == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Value.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
 	}
 	return
 }
@@ -151,6 +160,25 @@ func (z *forgottenLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Value = nil
+		} else {
+			if z.Value == nil {
+				z.Value = new(retention.Value)
+			}
+			bts, err = z.Value.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -166,14 +194,19 @@ func (z *forgottenLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *forgottenLoss) Msgsize() (s int) {
 	s = 1 + z.Series.Msgsize() + z.Spans.Msgsize() + z.Undeleted.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Sent.Msgsize() + z.Erased.Msgsize()
+	if z.Value == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Value.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *storedLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, z.Series)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendUint8(o, z.Form)
@@ -196,6 +229,15 @@ func (z *storedLoss) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Erased")
 		return
+	}
+	if z.Value == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Value.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
 	}
 	return
 }
@@ -265,6 +307,25 @@ func (z *storedLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Value = nil
+		} else {
+			if z.Value == nil {
+				z.Value = new(retention.Value)
+			}
+			bts, err = z.Value.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Value")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -280,6 +341,11 @@ func (z *storedLoss) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedLoss) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint8Size + z.Spans.Msgsize() + z.Undeleted.Msgsize() + z.Sent.Msgsize() + z.Erased.Msgsize()
+	if z.Value == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Value.Msgsize()
+	}
 	return
 }
 

@@ -16,16 +16,16 @@ import (
 const (
 	// leastForgotten is how many records are kept by name, unless the index has more series.
 	leastForgotten = 16 << 10
-	forgottenBytes = 184
+	forgottenBytes = 192
 	maxPolicies    = 8
 )
 
 func (f forgottenLoss) lost() retention.Lost {
-	return retention.Lost{Series: f.Series, Spans: f.Spans, Undeleted: f.Undeleted, Sent: f.Sent, Erased: f.Erased}
+	return retention.Lost{Series: f.Series, Spans: f.Spans, Undeleted: f.Undeleted, Sent: f.Sent, Erased: f.Erased, Value: f.Value}
 }
 
 func (f forgottenLoss) bytes() int64 {
-	return int64(forgottenBytes + len(f.Series.Name) + len(f.Series.Device) + spanBytes*(len(f.Spans)+len(f.Undeleted)+len(f.Sent)+len(f.Erased)))
+	return int64(forgottenBytes + lostValueBytes(f.Value) + len(f.Series.Name) + len(f.Series.Device) + spanBytes*(len(f.Spans)+len(f.Undeleted)+len(f.Sent)+len(f.Erased)))
 }
 
 func (f forgottenLoss) countsAt(index uint64) bool {
@@ -39,7 +39,9 @@ func (all *losses) keepByName(lost retention.Lost, from uint64) {
 	}
 	all.dropByName(lost.Series)
 	if !lost.Empty() {
-		all.enterByName(forgottenLoss{Series: lost.Series, Spans: lost.Spans, Undeleted: lost.Undeleted, Sent: lost.Sent, Erased: lost.Erased, From: from})
+		all.enterByName(forgottenLoss{
+			Series: lost.Series, Spans: lost.Spans, Undeleted: lost.Undeleted, Sent: lost.Sent, Erased: lost.Erased, Value: lost.Value, From: from,
+		})
 	}
 }
 
@@ -115,6 +117,9 @@ func (s *State) boundForgotten() {
 	oldestFirst := slices.SortedFunc(maps.Values(all.forgotten), func(a, b forgottenLoss) int {
 		endOfA, _ := a.Spans.End()
 		endOfB, _ := b.Spans.End()
+		if (a.Value == nil) != (b.Value == nil) { // an alert may rest on one
+			return cmp.Compare(lostValueBytes(a.Value), lostValueBytes(b.Value))
+		}
 		return cmp.Or(cmp.Compare(endOfA, endOfB), series.Compare(a.Series, b.Series))
 	})
 	var folded retention.Spans

@@ -24,7 +24,7 @@ func (all *losses) stored() *storedLosses {
 	var previous loss
 	for id, history := range all.byID.all {
 		for _, one := range history {
-			next := storedLoss{Series: id, Index: one.index, Sent: one.sent, Erased: one.erased}
+			next := storedLoss{Series: id, Index: one.index, Sent: one.sent, Erased: one.erased, Value: one.value}
 			switch {
 			case slices.Equal(one.spans, previous.spans) && slices.Equal(one.undeleted, previous.undeleted):
 				next.Form = lossAsLastGiven
@@ -52,6 +52,7 @@ func (s *State) restoreLosses(stored *storedLosses) bool {
 	}
 	var one loss
 	for _, next := range stored.Indexed {
+		one.value = next.Value
 		switch next.Form {
 		case lossInFull:
 			one.spans, one.undeleted = next.Spans, next.Undeleted

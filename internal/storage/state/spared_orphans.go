@@ -38,7 +38,7 @@ func (s *State) dropOrphans(e *Retain, freed *freeing) {
 			isUnknown := func(r *record) bool { return s.keepsLosses() && !s.knowsExpired(r) }
 			dead[r.device] = !s.mayLive(r.device, everyFile) && !slices.ContainsFunc(r.device.series, isUnknown)
 		}
-		if _, lasts := slices.BinarySearch(e.Forever, series.Field(r.name)); dead[r.device] && !lasts {
+		if _, lasts := slices.BinarySearch(e.Forever, series.Field(r.name)); dead[r.device] && !lasts && s.recordValue(r) {
 			s.noteUntold(r)
 			s.recordUnread(r, s.diedBefore(r, e.Checked, named[r.device]))
 			freed.add(r, s.purgeFrom(r), r.keepFrom)

@@ -120,7 +120,7 @@ func (s *State) markErasure(r *record, first, last int64) {
 		}
 		w.fresh.Add(r.device.key, erased.Meet(within))
 	}
-	if first < r.keepFrom && s.maySpare(r) {
+	if first < r.keepFrom && (s.maySpare(r) || s.lostNow(r).Value != nil) {
 		s.noteUntold(r)
 		s.markValue(r, min(last, r.keepFrom-1))
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
@@ -154,19 +155,20 @@ func (w *watch) namesOn(d *device) (names []string) {
 	return names
 }
 
-// SparedAt returns a time after which a series spares no value. It fails if the series surely spares none.
+// SparedAt returns a time after which a series spares no value, nor has one in its record. It fails if the series surely has none.
 func (s *State) SparedAt(name series.Series) (last int64, ok bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	r := s.index.find(name)
-	if r == nil {
-		return 0, false
+	var value retention.Value
+	if r := s.index.find(name); r != nil {
+		if value = s.sparings.now(r.id).Value; s.mayStoreExpired(r, s.purgeFrom(r)) {
+			return r.keepFrom - 1, true
+		}
 	}
-	logged := s.sparings.now(r.id).Value
-	if s.mayStoreExpired(r, s.purgeFrom(r)) {
-		return r.keepFrom - 1, true
+	if recorded := s.lostByName(name).Value; recorded != nil && recorded.Outlasts(value) {
+		value = *recorded
 	}
-	return logged.T, logged.Has
+	return value.T, value.Has
 }
 
 // KeptFrom returns a series' cut-off.
