@@ -202,6 +202,9 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 	if sum.ShortFiles > 0 {
 		problem("has %d files short of copies", sum.ShortFiles)
 	}
+	if sum.RoomlessSeries > 0 {
+		problem("keeps the expired text of %d series on disk, as its index has no room for their spared values: raise --memory, or delete that time", sum.RoomlessSeries)
+	}
 	if sum.CrowdedFiles > 0 {
 		problem("has %d files with too many of their copies in one failure domain", sum.CrowdedFiles)
 	}

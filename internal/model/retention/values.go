@@ -36,6 +36,14 @@ func (all Values) Last() Value {
 	return all[len(all)-1]
 }
 
+// TextBytes returns the length of all their strings.
+func (all Values) TextBytes() (bytes int64) {
+	for _, v := range all {
+		bytes += int64(len(v.Text))
+	}
+	return bytes
+}
+
 // Before returns the latest of those before a time, or none.
 func (all Values) Before(t int64) Value {
 	at, _ := all.search(t)

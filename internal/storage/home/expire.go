@@ -106,7 +106,11 @@ func (r *replica) expire(unlimited context.Context) error {
 		return err
 	}
 	if len(reopened) > 0 && topology.Standby == nil {
-		return r.logSpared(unlimited, reopened, func(*View, int64) bool { return true }) // it is still due
+		pass := &sparePass{wanted: everyValue}
+		if err := r.logSpared(unlimited, reopened, pass); err != nil || pass.roomless == 0 {
+			return err // it is still due
+		}
+		return errNoTextRoom(r.group)
 	}
 	r.expirer.logged = nil // the entry may take effect although a step below fails
 	index, result, err := r.propose(ctx, &entry, nil)

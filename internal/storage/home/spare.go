@@ -27,6 +27,7 @@ type sparer struct {
 	dead    atomic.Pointer[deadDevices]
 	// The last state.Retain has kept the values of dead devices, so they must be found again once one takes them.
 	overruled, again atomic.Bool
+	roomless         atomic.Int64 // the series whose text found no room in the last pass
 }
 
 // deadDevices wait for the next state.Retain.
@@ -55,7 +56,9 @@ func (r *replica) spare(ctx context.Context) error {
 	}
 	ids, err := r.state.Unspared()
 	if err == nil {
-		err = cmp.Or(r.logSpared(ctx, ids, isWorthPurging), r.findDead(ctx))
+		pass := &sparePass{wanted: isWorthPurging, awaitsFloor: true}
+		err = cmp.Or(r.logSpared(ctx, ids, pass), r.findDead(ctx))
+		s.roomless.Store(pass.roomless)
 	}
 	if err == nil {
 		s.seen, s.forever = seen, forever
@@ -95,7 +98,7 @@ func (r *replica) logLostBy(ctx context.Context, devices []series.Device) {
 		return
 	}
 	if ids, err := r.state.UnsparedOn(slices.Sorted(slices.Values(devices))); err == nil {
-		_ = r.logSpared(ctx, ids, func(*View, int64) bool { return true })
+		_ = r.logSpared(ctx, ids, &sparePass{wanted: everyValue})
 	}
 }
 
@@ -107,36 +110,59 @@ func isWorthPurging(expired *View, last int64) bool {
 	})
 }
 
+func everyValue(*View, int64) bool { return true }
+
+// sparePass is one call of logSpared.
+type sparePass struct {
+	wanted      narrower
+	awaitsFloor bool  // it keeps to textRoom.passing, as a later pass will do the rest
+	roomless    int64 // the series that it has left for lack of textRoom.lasting
+}
+
+// note takes a verdict of a textRoom.
+func (p *sparePass) note(fits, isFull bool) bool {
+	if isFull {
+		p.roomless++
+	}
+	return fits
+}
+
 var errSpareOvertaken = cluster.Errorf(cluster.Overloaded, "some expired points changed while the last of them were being read")
 
 // logSpared goes on past the series whose slices cannot be read, so that the others' can go.
-func (r *replica) logSpared(ctx context.Context, ids []uint32, wanted narrower) (failure error) {
+func (r *replica) logSpared(ctx context.Context, ids []uint32, pass *sparePass) (failure error) {
 	for some := range slices.Chunk(ids, seriesPerSpare) {
 		if _, err := r.svc.leader(r.group); err != nil {
 			return err
 		}
-		failure = cmp.Or(failure, r.logSomeSpared(ctx, some, wanted))
+		failure = cmp.Or(failure, r.logSomeSpared(ctx, some, pass))
 	}
 	return failure
 }
 
-func (r *replica) logSomeSpared(ctx context.Context, ids []uint32, wanted narrower) error {
+func (r *replica) logSomeSpared(ctx context.Context, ids []uint32, pass *sparePass) error {
 	entry := &state.Spare{Checked: r.state.Stats().Applied}
 	sel := &Selection{IDs: ids, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true, Spared: true}
 	reading, _, err := r.state.Read(entry.Checked, sel)
 	if err != nil {
 		return err
 	}
-	views := slices.DeleteFunc(reading.Views, func(v View) bool { return !isUnread(v) })
-	cutoffs := make([]int64, len(views))
+	room := r.textRoom()
+	if !pass.awaitsFloor {
+		room.passing = math.MaxInt64
+	}
+	views := slices.DeleteFunc(reading.Views, func(v View) bool {
+		return !isUnread(v) || !pass.note(room.isWorthReading(v.Series.Name, v.Expired.Values.TextBytes()))
+	})
+	cutoffs, logged := make([]int64, len(views)), make([]int64, len(views))
 	for i := range views {
-		cutoffs[i] = views[i].Expired.Last + 1
+		cutoffs[i], logged[i] = views[i].Expired.Last+1, views[i].Expired.Values.TextBytes()
 	}
 	limited, cancel := r.svc.Runtime.WithTimeout(ctx, 4*stepTimeout)
 	defer cancel()
-	unread := r.svc.findSpared(limited, r.group, entry.Checked, views, wanted)
+	unread := r.svc.findSpared(limited, r.group, entry.Checked, views, pass.wanted)
 	for i, v := range views {
-		if !isUnread(v) {
+		if !isUnread(v) && pass.note(room.take(logged[i], v.Expired.Values.TextBytes())) {
 			entry.Found = append(entry.Found, state.Found{Series: v.ID, Before: cutoffs[i], Value: v.Expired.ToLog()})
 		}
 	}
@@ -203,6 +229,9 @@ func (r *replica) bestow(ctx context.Context, entry *state.Bestow) error {
 	part := *entry
 	part.Lost = nil
 	for part.Values = range retention.ChunkSpared(r.state.Unbestowed(entry), seriesPerSpare) {
+		if err := r.checkRoomToBestow(part.Values); err != nil {
+			return err
+		}
 		if err := r.logBestow(ctx, &part); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func (r *replica) summary(unconfirmed map[cluster.FileID]bool) *leaders.Summary 
 	l, lacking := r.svc.currentLayout(), r.lacking.Files(r.svc.Runtime.Now())
 	sum := &leaders.Summary{
 		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints, UnfinishedBytes: r.upkeep.UnfinishedBytes(),
-		BytesByNode: make([]int64, len(l.Nodes)+1),
+		BytesByNode: make([]int64, len(l.Nodes)+1), RoomlessSeries: r.sparer.roomless.Load(),
 	}
 	sum.MisplacedFiles = int64(r.jobsOn(func(node cluster.NodeID) bool { return l.Node(node).State == cluster.Draining })) // at least
 	for _, disk := range r.svc.Space.Short() {

@@ -50,6 +50,7 @@ type Summary struct {
 	UnfinishedBytes                  int64            // in files that have yet to be rewritten in the newest format, with tiers
 	CrowdedFiles                     int64            // that have all their copies, in fewer failure domains than they should
 	ForeignSeries, ForeignPoints     int64            // of devices that are at home in another group; the sealed points are an estimate
+	RoomlessSeries                   int64            // whose expired text stays on disk, as the index has no room for their spared values
 }
 
 // Question asks about a group, and for some methods about one of its log indexes.

@@ -28,6 +28,8 @@ type sparings struct {
 	byID   histories[Sparing]
 	bytes  int64
 	values int // series that have a logged value now
+	// Of the bytes, text is that of all values, and latestText that of those which are logged now.
+	text, latestText int64
 }
 
 func (all *sparings) at(id uint32, index uint64) Sparing {
@@ -42,23 +44,29 @@ func (all *sparings) at(id uint32, index uint64) Sparing {
 func (all *sparings) now(id uint32) Sparing { return all.at(id, math.MaxUint64) }
 
 func (all *sparings) add(one Sparing) {
-	if all.now(one.Series).Value.Has {
+	former := all.now(one.Series)
+	if former.Value.Has {
 		all.values--
 	}
 	if one.Value.Has {
 		all.values++
 	}
 	all.byID.set(one.Series, append(all.byID.of(one.Series), one))
-	all.bytes += one.bytes()
+	all.count(one, 1)
+	all.latestText += one.textBytes() - former.textBytes()
+}
+
+func (all *sparings) count(one Sparing, sign int64) {
+	all.bytes, all.text = all.bytes+sign*one.bytes(), all.text+sign*one.textBytes()
+}
+
+func (one Sparing) textBytes() int64 {
+	return int64(len(one.Value.Text)) + retention.Values(one.Earlier).TextBytes()
 }
 
 func (one Sparing) bytes() int64 {
 	const valueBytes = 40
-	bytes := sparingBytes + len(one.Value.Text) + 8*len(one.Ends)
-	for _, v := range one.Earlier {
-		bytes += valueBytes + len(v.Text)
-	}
-	return int64(bytes)
+	return int64(sparingBytes+8*len(one.Ends)+valueBytes*len(one.Earlier)) + one.textBytes()
 }
 
 func (one Sparing) values() retention.Values {
@@ -80,7 +88,7 @@ func (all *sparings) everHas(id uint32) bool {
 // remove is for a series that leaves the index, and so has no value.
 func (all *sparings) remove(id uint32) {
 	for _, one := range all.byID.of(id) {
-		all.bytes -= one.bytes()
+		all.count(one, -1)
 	}
 	all.byID.set(id, nil)
 }
@@ -99,7 +107,7 @@ func (s *State) forgetSparings() {
 			if i == len(history)-1 || s.readable(one.Index, history[i+1].Index) {
 				kept = append(kept, one)
 			} else {
-				s.sparings.bytes -= one.bytes()
+				s.sparings.count(one, -1)
 			}
 		}
 		return kept
@@ -122,6 +130,13 @@ func (s *State) HasSparedValues() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.sparings.values > 0
+}
+
+// SparedText returns the bytes of text in the logged values, and in those that only old snapshots need.
+func (s *State) SparedText() (lasting, passing int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.sparings.latestText, s.sparings.text - s.sparings.latestText
 }
 
 func (s *State) logged(r *record) retention.Values { return s.sparings.now(r.id).values() }
