@@ -180,7 +180,8 @@ func (s *Service) succeed(old *program, r rule.Rule, caller *access.Caller) (_ r
 		return r, "created"
 	}
 	if reflect.DeepEqual(old.Alert, r.Alert) && reflect.DeepEqual(old.Store, r.Store) {
-		if r.Changed = old.Changed; old.Notify == r.Notify && old.Owner.Name == r.Owner.Name && old.Revocation == r.Revocation {
+		sameOwner := old.Owner.Name == r.Owner.Name && old.Revocation == r.Revocation && old.Owner.HasScopeOf(&r.Owner)
+		if r.Changed = old.Changed; old.Notify == r.Notify && sameOwner {
 			return r, unchanged
 		}
 	}

@@ -30,6 +30,11 @@ type Grant struct {
 	Expires time.Time `json:"expires,omitzero"`
 }
 
+// HasScopeOf reports whether another allows the same, in the same words.
+func (g *Grant) HasScopeOf(other *Grant) bool {
+	return g.Admin == other.Admin && slices.Equal(g.Read, other.Read) && slices.Equal(g.Write, other.Write)
+}
+
 // Grants is all that have been given, by name.
 type Grants struct {
 	Tokens []Grant `json:"tokens"`

@@ -132,12 +132,12 @@ func (m *Matcher) equals(other Matcher) bool {
 
 // excludes reports whether the selector's lists of values show that another picks none of its series.
 func (sel Selector) excludes(other Selector) bool {
-	return slices.ContainsFunc(other, func(m Matcher) bool { return sel.lists(&m, false) })
+	return slices.ContainsFunc(other, func(m Matcher) bool { return !m.IsPattern() && sel.lists(&m, false) })
 }
 
-// lists reports whether the selector allows only values of a label about which a matcher without a pattern says the same.
+// lists reports whether the selector allows only values of a label about which a matcher says the same.
 func (sel Selector) lists(m *Matcher, matches bool) bool {
-	return !m.IsPattern() && slices.ContainsFunc(sel, func(own Matcher) bool {
+	return slices.ContainsFunc(sel, func(own Matcher) bool {
 		return own.Label == m.Label && own.OneOf != nil && !slices.ContainsFunc(own.OneOf, func(v string) bool { return m.Matches(v) != matches })
 	})
 }

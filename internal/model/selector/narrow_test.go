@@ -62,13 +62,14 @@ func TestNarrowingKeepsAReplacementCharacter(t *testing.T) {
 	}
 }
 
-func TestASetCoversWhatRepeatsItsMatchers(t *testing.T) {
+func TestASetCoversWhatRepeatsOrSatisfiesItsMatchers(t *testing.T) {
 	set, err := NewSet([]string{`{site=~"north-.*",owner!=""}`})
 	if err != nil {
 		t.Fatal(err)
 	}
 	for text, want := range map[string]bool{
 		`power{owner!="",site=~"north-.*"}`: true, `{site=~"north-.*",owner="a"}`: true,
+		`{site="north-1",owner="a"}`: true, `{site=~"north-1|north-2",owner="a"}`: true, `{site=~"north-1|south-1",owner="a"}`: false,
 		`{site=~"north-.*"}`: false, `{site!~"north-.*",owner!=""}`: false, `{site=~"north.*",owner!=""}`: false,
 		`{site=~"north-.*",owner!="a"}`: false, `{site=~"north-.*",owner=""}`: false, `{farm=~"north-.*",owner!=""}`: false,
 	} {

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -94,8 +95,10 @@ func TestARuleFromSingleSignOnStopsWithoutItsScope(t *testing.T) {
 			return err
 		})
 		r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
-		setGroup("north", `{turbine="P0"}`)
-		r.Must(r.rulesAre(r.Any(), rule.OK)())
+		for _, enough := range []string{`{turbine="P0"}`, `{turbine=~"P.*"}`} {
+			setGroup("north", enough)
+			r.Must(r.rulesAre(r.Any(), rule.OK)())
+		}
 		setGroup("north", `{turbine="P1"}`)
 		r.put("a", 0, r.wall(), 0, 9)
 		r.Sleep(10 * time.Second)
@@ -105,5 +108,27 @@ func TestARuleFromSingleSignOnStopsWithoutItsScope(t *testing.T) {
 		r.Await(time.Minute, r.rulesAre(r.Any(), rule.OK))
 		setGroup("north")
 		return r.ruleFails("sso:ann has lost")()
+	})
+}
+
+func TestARuleThatIsAppliedWithAnotherScopeIsReplaced(t *testing.T) {
+	t.Parallel()
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
+		var changes []string
+		for _, scope := range []string{`{turbine=~"P0|P1"}`, `{turbine=~"P0|P1"}`, `{turbine="P0"}`} {
+			caller, err := (&access.Grant{Name: "sso:ann", Read: []string{scope}}).Caller()
+			r.Must(err)
+			r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+				applied, err := n.Rules.Apply(access.With(ctx, caller), &rule.Application{File: `rules: [{name: hot, alert: {devices: '{_measurement="plant"}', when: a > 5}}]`})
+				if err == nil {
+					changes = append(changes, applied[0].Change)
+				}
+				return err
+			}))
+		}
+		if !slices.Equal(changes, []string{"created", "unchanged", "replaced"}) {
+			return fmt.Errorf("the changes are %q", changes)
+		}
+		return nil
 	})
 }
