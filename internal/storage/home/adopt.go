@@ -95,9 +95,9 @@ func (s *Service) Define(ctx context.Context, group cluster.GroupID, series []st
 	return true, r.makeFinal(ctx, began)
 }
 
-// checkRoomToAdopt allows more series than writes could define.
+// checkRoomToAdopt allows more series than writes could define. Like them it leaves out lost spans, so a backup fits an equal cluster.
 func (r *replica) checkRoomToAdopt() error {
-	if r.state.IndexBytes()-r.state.TableBytes() > r.indexLimit()*4/3 {
+	if r.state.IndexBytes()-r.state.TableBytes()-r.state.LostBytes() > r.indexLimit()*4/3 {
 		return cluster.Errorf(cluster.BadRequest, "the index of group %d has no room for this backup: raise --memory or add nodes", r.group)
 	}
 	return nil

@@ -217,3 +217,10 @@ func (s *State) ForgottenLeavers(before, after cluster.Homes, to cluster.GroupID
 	slices.SortFunc(all, func(a, b retention.Lost) int { return series.Compare(a.Series, b.Series) })
 	return append(all, s.unnamedLoss().list()...)
 }
+
+// LostBytes is the part of IndexBytes that is for lost spans.
+func (s *State) LostBytes() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.losses.bytes
+}

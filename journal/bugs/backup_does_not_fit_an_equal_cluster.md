@@ -1,0 +1,13 @@
+# A backup does not fit a cluster like its own
+
+State: fixed
+
+**Found by** a tester of the core, a model. Release 0.7.0 does not have it.
+
+**How it showed.** The index was 0.95 full, and each series had lost several bursts of points to expiry. A restore into an equal cluster loaded nothing, as its index had "no room".
+
+**Cause.** A restore first logs the lost spans, and its check of room counted them. Writes are admitted without them.
+
+**Fix.** That check leaves them out too.
+
+**Test.** `TestTheBackupOfAFullIndexWithLostSpansFitsAnEqualCluster`.
