@@ -25,7 +25,7 @@ func (d *describer) listRegistry() (err error) {
 }
 
 // planRegistry returns the changes that bring a backup's tokens, boards and trail back. They add only the items of which
-// the cluster has no trace, so they can be repeated and undo no later change.
+// the cluster has no trace, so they can be repeated and undo no later change. Rules also replace those that it has deleted.
 func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*registry.Put, _ error) {
 	if a.seeding {
 		return nil, nil
@@ -45,20 +45,50 @@ func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*r
 			if items, err = a.withoutRevoked(ctx, items); err != nil {
 				return nil, err
 			}
-		} else if registry.Space(space) == registry.Rules {
-			if items, err = a.withChosenNotify(items); err != nil {
-				return nil, err
-			}
 		}
-		for some := range slices.Chunk(items, itemsPerPut) {
-			put := registry.NewPut(registry.Space(space))
-			for _, it := range some {
-				put.Changes = append(put.Changes, registry.Change{Key: it.Key, Value: it.Value, IfNew: true})
+		var changes []registry.Change
+		if registry.Space(space) != registry.Rules {
+			for _, it := range items {
+				changes = append(changes, registry.Change{Key: it.Key, Value: it.Value, IfNew: true})
 			}
-			puts = append(puts, put)
+		} else if changes, err = a.planRules(ctx, items); err != nil {
+			return nil, err
+		}
+		for some := range slices.Chunk(changes, itemsPerPut) {
+			puts = append(puts, registry.NewPut(registry.Space(space), some...))
 		}
 	}
 	return puts, nil
+}
+
+func (a *action) planRules(ctx context.Context, items []registry.Item) ([]registry.Change, error) {
+	if len(items) == 0 {
+		return nil, nil
+	}
+	_, paging := rule.WithoutNotify(items)
+	items, err := a.withChosenNotify(items)
+	if err != nil {
+		return nil, err
+	}
+	var own *registry.Table
+	err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
+		own, err = a.Leaders.ReadTable(ctx, registry.Rules)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	changes, kept := rule.Restore(own, items)
+	for _, r := range kept {
+		if slices.Contains(paging, r.Name) && *a.req.Notify != (r.Alert != nil && r.Notify != "") {
+			return nil, cluster.Errorf(cluster.BadRequest, "the cluster has a rule %s of its own, which would stay, and does not page as you have asked: "+
+				"delete it to get the backup's, or apply it as it should be", r.Name)
+		}
+	}
+	if len(kept) > 0 {
+		a.note("%d of the cluster's own rules, such as %s, stay in place of the backup's.", len(kept), kept[0].Name)
+	}
+	return changes, nil
 }
 
 // withChosenNotify returns a backup's rules. Only the operator knows whether the cluster of the backup is still paging.
@@ -148,6 +178,8 @@ func (a *action) restoreRegistry(ctx context.Context, puts []*registry.Put) erro
 			out, err := a.Leaders.Put(ctx, put)
 			if err == nil && out.Full {
 				a.result.AddProblems("the cluster has no room for some of the backup's boards or tokens")
+			} else if err == nil && out.Clash {
+				a.result.AddProblems("a rule of the cluster was changed meanwhile, so the backup's rules are not back")
 			}
 			return err
 		})

@@ -65,6 +65,28 @@ func TestARestoredCopyTellsTheOriginalsAlertmanagerNothing(t *testing.T) {
 	})
 }
 
+// A cluster for drills is emptied, and then takes the place of the original.
+func TestARestoreIntoAnEmptiedClusterBringsTheRulesAsAsked(t *testing.T) {
+	besideBackup(t, func(h *storeHistory, r *rig) {
+		r.put("a", 0, secondsIn(-60), 0, 9)
+		r.applyRules(hotRule)
+		r.Await(time.Minute, r.isFiring("hot P0"))
+		h.backUp(r, false)
+	}, func(_ storeHistory, r *rig) {
+		r.applyRules(strings.Replace(hotRule, `, notify: "http://alertmanager"`, "", 1))
+		err := r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+			_, err := n.Backups.Do(ctx, &backups.Request{Action: backups.Restore, Store: backupPlace, Notify: new(true)}, ignoreProgress)
+			return err
+		})
+		if err == nil || !strings.Contains(err.Error(), "rule hot of its own") || r.topology().Restore.Backup != "" {
+			r.World.Failf("a restore whose alert would page nobody gets %v", err)
+		}
+		r.surely(func(ctx context.Context, n *node.Node) error { return n.Rules.Delete(ctx, "hot") })
+		r.expect(true, backups.Request{Action: backups.Restore, Notify: new(true)})
+		r.Await(time.Minute, r.isFiring("hot P0"))
+	})
+}
+
 func TestABackupLacksThePasswordOfAnAlertmanager(t *testing.T) {
 	const password = "a-password-to-look-for"
 	const login = "http://ops:" + password + "@alertmanager"
