@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -289,6 +290,37 @@ func TestARestoreOfSomeSeriesKeepsTheStatisticsOfWhatItLeavesOut(t *testing.T) {
 		r.keepsItsSums()
 		r.deleteHour(turbineHour{1, 6})
 		r.Await(time.Minute, r.hasSumsBut(turbineHour{1, 6}))
+	})
+}
+
+// The statistics are back first, and more points fall due before theirs have come.
+func TestASlowRestoreOfSomeSeriesLosesNoStatistic(t *testing.T) {
+	t.Parallel()
+	afterAFullBackup(t, 2, func(r *rig, _ uint64, id string) {
+		r.applyRules(hourlyRule)
+		due := turbineHour{0, 6}.middle() - int64(30*time.Second)
+		r.keepPlant(time.Duration(r.wall() - due))
+		read := 0
+		for _, m := range r.Machines {
+			r.bendStores(bentStore{get: func(ctx context.Context, key string) error {
+				if !strings.HasSuffix(key, ".slice") {
+					return nil
+				}
+				read++
+				return sched.Sleep(ctx, m.Process, 20*time.Second)
+			}}, m)
+		}
+		_, err := r.tryFor(r.Any(), time.Hour, backups.Request{Action: backups.Restore, Backup: id, Selectors: []string{anySeries}})
+		if r.Must(err); read == 0 {
+			r.World.Failf("no slice was read")
+		}
+		r.keepsItsSums()
+		r.Await(5*time.Minute, func() error {
+			if r.storedHours()[turbineHour{0, 6}] {
+				return errors.New("expiry has not gone on")
+			}
+			return nil
+		})
 	})
 }
 

@@ -22,6 +22,8 @@ type expirer struct {
 	term    uint64
 	inForce atomic.Uint64 // a version of the topology whose rules are in the log
 	steady  steadyClock
+	// advancing is set from the look for restores until the entry is applied, so that one which begins meanwhile learns its time.
+	advancing atomic.Bool
 }
 
 func (r *replica) expiryDue() bool {
@@ -86,7 +88,9 @@ func (r *replica) expire(unlimited context.Context) error {
 	if at == 0 {
 		at = r.expiryTime(now, logged)
 	}
-	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), at, logged), Noted: true}
+	r.expirer.advancing.Store(true)
+	defer r.expirer.advancing.Store(false)
+	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), r.besideRestores(ctx, topology, at, logged), logged), Noted: true}
 	if topology.Has(cluster.Version7) {
 		entry.Spares, entry.Forever = true, topology.Metadata.FieldsHeldForever()
 	}
@@ -106,6 +110,7 @@ func (r *replica) expire(unlimited context.Context) error {
 		return err
 	}
 	if len(reopened) > 0 && topology.Standby == nil {
+		r.expirer.advancing.Store(false)
 		pass := &sparePass{wanted: everyValue}
 		if err := r.logSpared(unlimited, reopened, pass); err != nil || pass.roomless == 0 {
 			return err // it is still due
@@ -132,11 +137,25 @@ func (r *replica) expire(unlimited context.Context) error {
 	return nil
 }
 
+// besideRestores stops the time of expiry while a restore runs beside rules. That has recorded which points were too old
+// when it began. Were more refused, their restored statistics might have been erased by then.
+func (r *replica) besideRestores(ctx context.Context, t *cluster.Topology, at int64, logged []state.Rule) int64 {
+	reached, _ := logTime(logged)
+	if t.HasRules && t.Has(cluster.Version8) && t.Standby == nil && reached >= unsetClock && r.isBeingRestored(ctx) {
+		return min(at, reached)
+	}
+	return at
+}
+
 // awaitsPoints reports whether a device that has no point left may yet get some, or may yet give its values to another name.
 func (r *replica) awaitsPoints(ctx context.Context, t *cluster.Topology) bool {
 	if len(t.Renames) > 0 || t.Standby != nil {
 		return len(t.Renames) > 0
 	}
+	return r.isBeingRestored(ctx)
+}
+
+func (r *replica) isBeingRestored(ctx context.Context) bool {
 	return slices.ContainsFunc(r.state.Restores(), func(run state.Restoring) bool { return run.Open && r.isRunning(ctx, run) })
 }
 
@@ -157,7 +176,7 @@ func (s *Service) serveRetention(ctx context.Context, req *leaders.Question) (*l
 		if err != nil {
 			return nil, err
 		}
-		if r.expirer.inForce.Load() >= req.Index {
+		if r.expirer.inForce.Load() >= req.Index && !r.expirer.advancing.Load() {
 			reached, _ := logTime(r.state.Rules())
 			return &leaders.RetentionReply{Reached: max(reached, 0)}, nil
 		}
