@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -99,7 +100,7 @@ func (c *verifyCmd) Run() error {
 		}
 	}
 	report := verify.History(h, !c.FaultsUnknown)
-	fmt.Print(report)
+	fmt.Print(report, logsAround(filepath.Dir(c.History), report.Failed))
 	if !report.Passed() {
 		return errBroken
 	}

@@ -75,7 +75,7 @@ func wantKept(t *testing.T, run localCmd, evidence ...string) {
 	h, err := history.Read(run.path())
 	must(t, err)
 	report := verify.History(h, true)
-	t.Log("\n", report)
+	t.Log("\n", report, logsAround(run.Dir, report.Failed))
 	for _, kind := range evidence {
 		if report.Checked[kind] == 0 {
 			t.Errorf("the run has no %s", kind)

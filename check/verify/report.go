@@ -48,6 +48,7 @@ const (
 type Report struct {
 	Checked map[string]int // how much of each kind of evidence there was
 	Broken  map[Rule][]string
+	Failed  []*history.Op // the requests that broke the rule Service, in the order of their calls
 	Windows []Window
 	Floods  []Flood
 }

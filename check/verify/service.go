@@ -58,6 +58,7 @@ func checkService(r *Report, ops []*history.Op, faults []*history.Fault) {
 		}
 		if failed(op) && !excused {
 			r.fail(Service, "%s: %d %s %s", describe(op), op.Status, op.Code, op.Error)
+			r.Failed = append(r.Failed, op)
 		} else if op.Kind == history.Chart && op.Code == "overloaded" && !flooded {
 			r.fail(Unreachable, "%s takes a fault for an overload: %s", describe(op), op.Error)
 		}
