@@ -22,7 +22,7 @@ A renewal's wait begins at the next tick, since the clock is up to a step behind
 | A restarted node's, for older jobs | Nothing, but the wait was long | [Removed](bugs/repair_gives_way_while_unready.md) |
 | Rests after merges, purges, moves, audits and copies of the state | Does the work sooner | Unchanged |
 | Quiet before a merge, and a head's ten minutes | Each replica remembers its own, and size or pressure ends them too | Unchanged |
-| 15 s before a leader asks after the steps of a replacement that it did not begin | Begins again | Unchanged. A node that starts waits for those steps, so it is ready late if their gateway has died |
+| 15 s before a leader asks after the steps of a replacement that it did not begin | Began again | [Not waited](bugs/orphaned_step_waits_anew_with_each_leader.md) for a step that is older by this clock |
 | 15 minutes for an awaited node | Each control voter counts | Unchanged. It restarts only if all five do |
 | Steady sizes before devices move for their bytes; an empty or unreachable former store before it is forgotten | Begins again | Unchanged. The work is optional, and nothing piles up meanwhile |
 

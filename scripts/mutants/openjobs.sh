@@ -5,6 +5,7 @@ mutant job-unshown storage/home/summary.go 'l.Node(node).State == cluster.Draini
 mutant job-unconfirmed storage/home/jobholders.go 'recentCopies = time.Second' 'recentCopies = time.Hour' ./internal/sim/promises -run EveryJobOutlasts
 mutant job-one-copy storage/holder/secure.go 'len(sources) >= f.Copies' 'len(sources) >= 1' ./internal/sim/promises -run MakesUpForItsLostCopies
 mutant steps-end-with-term storage/home/replace_stage.go 'begin.Runner = step.gateway' '' ./internal/sim/promises -run LongReplacementOutlasts
-mutant steps-unasked storage/home/replace_resume.go '_ = r.resumeSteps(ctx, gateway)' '_ = ctx' ./internal/sim/promises -run LongReplacementOutlasts
-mutant strays-kept storage/home/replace_resume.go 'r.staging.forsake(due[gateway])' '' ./internal/sim/promises -run NoGatewayKnows
+mutant steps-unasked storage/home/replace_resume.go 'err := r.resumeSteps(ctx, q.gateway)' 'err := ctx.Err()' ./internal/sim/promises -run LongReplacementOutlasts
+mutant strays-kept storage/home/replace_resume.go 'err == nil || !q.early' 'err == nil && false' ./internal/sim/promises -run NoGatewayKnows
+mutant strays-ever-young storage/home/replace_resume.go 'stray.Job <= old' 'stray.Job <= old && false' ./internal/sim/promises -run OrphanedStepEnds
 mutant strays-unawaited storage/home/jobholders.go 'strays := len(r.strayJobs())' 'strays := 0' ./internal/sim/promises -run AnotherLeaderBegan

@@ -24,7 +24,11 @@ type stalledReplacement struct {
 
 // stallReplacement replaces values of 1 by 2.
 func stallReplacement(seed uint64, main func(*stalledReplacement)) sim.Result {
-	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 4, groups: 1, windows: 1} }, func(r *rig) {
+	return stallReplacementIn(seed, shape{nodes: 4, groups: 1, windows: 1}, main)
+}
+
+func stallReplacementIn(seed uint64, of shape, main func(*stalledReplacement)) sim.Result {
+	return simulateShape(seed, func(*sim.World) shape { return of }, func(r *rig) {
 		s := &stalledReplacement{rig: r}
 		s.gateway = r.Machines[slices.IndexFunc(r.Machines, func(m *sim.Machine) bool { return !slices.Contains(r.topology().Groups[0].Replicas, m.ID) })]
 		rows := func(v float64) (rows []chart.Line) {
@@ -139,6 +143,36 @@ func TestStepsThatNoLeaderAndNoGatewayKnowsHoldUpNoStart(t *testing.T) {
 		return stallReplacement(seed, func(s *stalledReplacement) {
 			s.cutPower(nil)
 			s.Await(home.StagedLife/4, s.ready)
+			s.wantValues(1)
+			s.wait()
+		})
+	})
+}
+
+// No leader lasts for the 15 s that one waits with a young step.
+func TestAnOrphanedStepEndsWhileLeadersChange(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return stallReplacementIn(seed, shape{nodes: 4, groups: 1, windows: 1, floorDelay: time.Minute}, func(s *stalledReplacement) {
+			s.gateway.Kill()
+			if seed%2 == 0 {
+				s.gateway.Start()
+			}
+			for range 5 {
+				s.Await(recoveryLimit, s.leaderless)
+				leader := s.leaderOf(0)
+				leader.Process.Pause()
+				s.Sleep(2 * time.Second)
+				leader.Process.Resume()
+				s.Sleep(6 * time.Second)
+			}
+			restarted := s.Machines[s.topology().Groups[0].Replicas[2]-1]
+			restarted.Kill()
+			restarted.Start()
+			if seed%2 == 1 {
+				s.gateway.Start()
+			}
+			s.Await(10*time.Second, s.ready)
 			s.wantValues(1)
 			s.wait()
 		})

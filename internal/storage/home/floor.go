@@ -41,6 +41,16 @@ func (r *replica) waiting() waiting {
 	return waiting{waits, waits.Now + int64(max(passed, 1)), logged}
 }
 
+// loggedBefore returns an index that is at least so old by the group's clock, or zero.
+func (r *replica) loggedBefore(age time.Duration) uint64 {
+	w, delay := r.waiting(), r.svc.Tuning.FloorDelay
+	index := w.Floor(w.now + int64(delay-age))
+	if age <= delay {
+		index = max(index, r.state.Stats().Floor)
+	}
+	return index
+}
+
 // beginTerm gives readers a whole FloorDelay to renew the leases that only a former leader knew of.
 func (r *replica) beginTerm(term uint64) {
 	if k := &r.keeper; k.term != term {

@@ -1,9 +1,7 @@
 package home
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -49,30 +47,61 @@ func (s *staging) resume(step *stagedStep, begin func() func()) {
 	step.end, s.steps = begin(), append(s.steps, step)
 }
 
-// askAboutStrays does not block. It waits before it asks, as a former leader's answer may still be on its way to the gateway.
+// askAboutStrays does not block. A young job is left alone, as a former leader's answer may still be on its way to the
+// gateway. A silent gateway has its time from each leader, until the cluster gives it up.
 func (r *replica) askAboutStrays(ctx context.Context) {
-	due := r.staging.noteStrays(r.strayJobs(), r.svc.Runtime.Now())
-	for _, gateway := range slices.Sorted(maps.Keys(due)) {
+	jobs, topology := r.strayJobs(), r.svc.Control.Topology()
+	var old uint64
+	if len(jobs) > 0 {
+		old = r.loggedBefore(askGatewayEvery)
+	}
+	for _, q := range r.staging.noteStrays(jobs, old, r.svc.Runtime.Now()) {
+		if q.early && topology.Node(q.gateway).Gone() && int(q.gateway) <= len(topology.Nodes) {
+			r.staging.forsake(q.jobs)
+			continue
+		}
 		r.svc.Runtime.Go(func() {
-			_ = r.resumeSteps(ctx, gateway) // one that does not answer has gone
-			r.staging.forsake(due[gateway])
+			if err := r.resumeSteps(ctx, q.gateway); err == nil || !q.early { // one that does not answer by then has gone
+				r.staging.forsake(q.jobs)
+			}
 		})
 	}
 }
 
-// noteStrays returns those of the stray jobs that are to be asked about now, by their gateways.
-func (s *staging) noteStrays(jobs []state.LastingJob, now time.Duration) (due map[cluster.NodeID][]uint64) {
+// strayQuestion is for the gateway of some stray jobs.
+type strayQuestion struct {
+	gateway cluster.NodeID
+	early   bool // the leader has only just found them, but they are old
+	jobs    []uint64
+}
+
+// noteStrays returns the questions that are due. The jobs up to old began over askGatewayEvery ago.
+func (s *staging) noteStrays(jobs []state.LastingJob, old uint64, now time.Duration) (due []strayQuestion) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before := s.strays
 	if s.strays = nil; len(jobs) == 0 {
 		return nil
 	}
-	s.strays, due = map[uint64]time.Duration{}, map[cluster.NodeID][]uint64{}
+	s.strays = map[uint64]time.Duration{}
+	ask := func(stray state.LastingJob, early bool) {
+		gateway := cluster.NodeID(stray.Runner)
+		at := slices.IndexFunc(due, func(q strayQuestion) bool { return q.gateway == gateway && q.early == early })
+		if at < 0 {
+			at, due = len(due), append(due, strayQuestion{gateway: gateway, early: early})
+		}
+		due[at].jobs = append(due[at].jobs, stray.Job)
+	}
 	for _, stray := range jobs {
-		at := cmp.Or(before[stray.Job], now+askGatewayEvery)
-		if gateway := cluster.NodeID(stray.Runner); at != forsaken && now >= at {
-			at, due[gateway] = now+2*askGatewayEvery, append(due[gateway], stray.Job)
+		at, known := before[stray.Job]
+		switch {
+		case !known:
+			if at = now + askGatewayEvery; stray.Job <= old {
+				ask(stray, true)
+			}
+		case at != forsaken && now >= at:
+			at = now + 2*askGatewayEvery
+			ask(stray, false)
 		}
 		s.strays[stray.Job] = at
 	}

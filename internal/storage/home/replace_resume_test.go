@@ -1,31 +1,26 @@
 package home
 
 import (
-	"errors"
+	"reflect"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// askAboutAStray fails unless some leader asks the gateway of an orphaned step, while each leads for so long.
-func askAboutAStray(term time.Duration) error {
+func TestALeaderAsksAtOnceOnlyAboutOldStrays(t *testing.T) {
 	var s staging
-	for now := time.Second; now < 10*askGatewayEvery; now += time.Second {
-		if len(s.noteStrays([]state.LastingJob{{Job: 1, Runner: 2}}, now)) > 0 {
-			return nil
-		}
-		if now%term == 0 {
-			s.handOver()
+	jobs := []state.LastingJob{{Job: 1, Runner: 2}, {Job: 9, Runner: 2}}
+	for _, step := range []struct {
+		now  time.Duration
+		want []strayQuestion
+	}{
+		{time.Second, []strayQuestion{{gateway: 2, early: true, jobs: []uint64{1}}}},
+		{askGatewayEvery, nil},
+		{askGatewayEvery + time.Second, []strayQuestion{{gateway: 2, jobs: []uint64{1, 9}}}},
+	} {
+		if got := s.noteStrays(jobs, 5, step.now); !reflect.DeepEqual(got, step.want) {
+			t.Errorf("at %v: got %+v, want %+v", step.now, got, step.want)
 		}
 	}
-	return errors.New("no leader has asked")
-}
-
-func TestAnOrphanedStepIsAskedAboutWhileLeadersChange(t *testing.T) {
-	if err := askAboutAStray(time.Minute); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, "orphaned_step_waits_anew_with_each_leader", askAboutAStray(10*time.Second), "no leader has asked")
 }
