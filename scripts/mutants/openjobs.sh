@@ -9,3 +9,5 @@ mutant steps-unasked storage/home/replace_resume.go 'err := r.resumeSteps(ctx, q
 mutant strays-kept storage/home/replace_resume.go 'err == nil || !q.early' 'err == nil && false' ./internal/sim/promises -run NoGatewayKnows
 mutant strays-ever-young storage/home/replace_resume.go 'stray.Job <= old' 'stray.Job <= old && false' ./internal/sim/promises -run OrphanedStepEnds
 mutant strays-unawaited storage/home/jobholders.go 'strays := len(r.strayJobs())' 'strays := 0' ./internal/sim/promises -run AnotherLeaderBegan
+mutant files-again storage/home/write.go 'header.Points >= modestBulk*s.Tuning.BulkPoints' 'header.Points >= modestBulk' ./internal/sim/promises -run ModestBulk
+mutant delayed-into-files storage/home/write.go 'case header.Delayed:' 'case false:' ./internal/sim/promises -run ModestBulk

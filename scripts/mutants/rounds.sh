@@ -26,3 +26,5 @@ mutant cut-for-each-gateway gateway/write/trip.go 'ofTick(parcels))' 'uncovered(
 mutant sync-for-each-leader storage/home/bundle_count.go 's.Host.BeginTick(wait)' '' ./internal/sim/overload -run ShareOneSync
 mutant fleet-as-batches gateway/write/pace.go 'fleetPosts = 32' 'fleetPosts = 1 << 30' ./internal/sim/overload -run AFleetOfLargePosts
 mutant loaded-is-sluggish net/liveness/sluggish.go ' && !l.loaded' '' ./internal/sim/overload -run OwnWorkSlows
+mutant wedged-leads replication/consensus/steer.go 'heir = s.withoutHalted().fittest(false)' '' ./internal/sim/promises -run TakesUnderHalf
+mutant halted-heir replication/consensus/steer.go '!f.halted && f.steady' 'f.steady' ./internal/sim/promises -run TakesUnderHalf

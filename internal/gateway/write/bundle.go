@@ -120,6 +120,9 @@ func (b *bundle) isDone() bool {
 // joinedPatience is longer than a take-over. A joined part that still fails after it is given up, so that its requests can go apart.
 const joinedPatience = 1500 * time.Millisecond
 
+// redirectTime is enough for the replicas to name a leader that they have.
+const redirectTime = 100 * time.Millisecond
+
 func (p *parcel) isJoined() bool {
 	return p.trip != nil && p.trip.IsJoined != nil && p.trip.IsJoined(p.number)
 }
@@ -128,7 +131,9 @@ func (p *parcel) isJoined() bool {
 func (c *Client) deliver(ctx context.Context, p *parcel) (err error) {
 	began := c.cfg.Runtime.Now()
 	p.receipt, err = route.ToLeader(ctx, c.cfg.Router, p.Header.Group, func(ctx context.Context, leader cluster.NodeID) (*home.WriteReceipt, error) {
-		request, _ := p.Header.MarshalMsg(nil)
+		header := p.Header
+		header.Delayed = c.cfg.Runtime.Now()-began > redirectTime
+		request, _ := header.MarshalMsg(nil)
 		reply, err := c.cfg.Net.Call(ctx, leader, home.WriteMethod, append(request, p.Part...))
 		if cluster.Is(err, cluster.Unavailable) && ctx.Err() == nil && c.cfg.Runtime.Now()-began > joinedPatience && p.isJoined() {
 			return nil, cluster.Errorf(cluster.Overloaded, "%v", err) // which is not tried again

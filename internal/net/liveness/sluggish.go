@@ -80,6 +80,13 @@ func (ps *Pulses) Sluggish() bool {
 	return ps.lateness.sluggish
 }
 
+// Loaded reports whether this node has just used over half of its cores.
+func (ps *Pulses) Loaded() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.lateness.loaded
+}
+
 // AllWaitForCores reports whether most peers do so, and this node no more than they.
 func (ps *Pulses) AllWaitForCores() bool {
 	ps.mu.Lock()

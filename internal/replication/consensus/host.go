@@ -137,6 +137,7 @@ type Host struct {
 	otherWrites    func() (waiting bool, progress uint64)
 	stall          atomic.Pointer[Stall]
 	halted         atomic.Bool  // see Halted
+	wedged, deaf   atomic.Bool  // a replica applies nothing, or takes no messages: see activity.wedged
 	stopping       atomic.Bool  // see HandOver
 	refusingTill   atomic.Int64 // see RefusesCheckpoints
 	lookedAt       atomic.Int64 // by the watchdog: a time.Duration, or zero

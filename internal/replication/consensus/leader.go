@@ -231,6 +231,7 @@ type follower struct {
 	match    uint64
 	disk     time.Duration
 	silent   bool
+	halted   bool // see Host.Halted
 	keepsUp  bool // its log does
 	behind   bool // its state machine is
 	steady   bool // it has not failed lately
@@ -246,7 +247,7 @@ func (r *replica) survey(now time.Duration) []follower {
 		if node := cluster.NodeID(id); node != r.host.self {
 			p := r.host.peers.Pulses.Of(node, now)
 			followers = append(followers, follower{
-				id: node, match: pr.Match, disk: p.Disk, silent: p.Silent, steady: p.Steady, slower: p.Slower, quicker: p.Quicker,
+				id: node, match: pr.Match, disk: p.Disk, silent: p.Silent, halted: p.Halted, steady: p.Steady, slower: p.Slower, quicker: p.Quicker,
 				keepsUp: !p.Silent && pr.State == tracker.StateReplicate && pr.Match >= r.mark,
 				behind:  slices.Contains(r.laggards, node), stopping: p.Stopping,
 				leaving: !r.store.state.Members.IsVoter(node) ||

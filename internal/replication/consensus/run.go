@@ -47,12 +47,12 @@ func (h *Host) Run(ctx context.Context) error {
 		if beat := pulsedAt - pulsedAt%interval + interval; now >= beat { // on a beat, with the node's other loops
 			h.peers.NoteTimer(max(now-max(wakeAt, beat), 0), interval)
 			pulsedAt, elapsed = now, min(now-pulsedAt, liveness.IdleInterval)
-			lag, deaf := disk, false
+			lag := disk
 			if stall := h.Stall(); stall != nil {
-				lag, deaf = max(disk, now-stall.since), stall.deaf
+				lag = max(disk, now-stall.since)
 			}
 			h.peers.Pulses.Due(now, liveness.Pulse{
-				Deaf: deaf, DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced, Halted: h.halted.Load(),
+				Deaf: h.deaf.Load(), DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced, Halted: h.halted.Load(),
 				Stopping: h.stopping.Load(), Loan: h.loan.Load(), NoLead: h.peers.HalfCut(),
 			}, func(to cluster.NodeID, m liveness.Pulse) { h.send(to, kindPulse, 0, &m) })
 		}

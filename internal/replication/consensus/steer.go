@@ -16,6 +16,8 @@ import (
 const (
 	// transferPause separates a hand-over that failed from the next attempt.
 	transferPause = 2 * time.Second
+	// wedgedPause takes its place on a node that may answer no write until one succeeds.
+	wedgedPause = 300 * time.Millisecond
 	// burstGap is how long a node may be without a queue of queries in the midst of a burst.
 	burstGap = 500 * time.Millisecond
 )
@@ -32,6 +34,12 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 	heir := s.relief(r.host.writer.holdingUp(now) - r.host.peers.Pulses.Leniency())
 	if heir == 0 && (r.stuck() || r.host.Stall() != nil && !r.host.DiskStuck()) {
 		heir = s.fittest(r.stuck())
+	}
+	pause := transferPause
+	if r.host.wedged.Load() {
+		if pause = wedgedPause; heir == 0 {
+			heir = s.withoutHalted().fittest(false)
+		}
 	}
 	stalled := heir != 0
 	if !stalled && r.host.stopping.Load() {
@@ -51,7 +59,7 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 			heir = s.fitHeir(s.want)
 		}
 	}
-	if heir != 0 && (r.transferUntil == 0 || now > r.transferUntil+transferPause) {
+	if heir != 0 && (r.transferUntil == 0 || now > r.transferUntil+pause) {
 		r.host.log.Info("handing over the lead", "group", r.group, "to", heir, "stalled", stalled, "sluggish", r.host.peers.Pulses.Sluggish())
 		r.transferee, r.transferUntil = heir, now+transferLimit
 		r.raft.TransferLeader(uint64(heir))
@@ -116,6 +124,11 @@ func (s situation) follower(id cluster.NodeID) (follower, bool) {
 	return follower{}, false
 }
 
+func (s situation) withoutHalted() situation {
+	s.followers = slices.DeleteFunc(slices.Clone(s.followers), func(f follower) bool { return f.halted })
+	return s
+}
+
 // change returns the next membership change, or node zero. A new member is a learner until it keeps up,
 // and an old one leaves only when there are more voters than wanted.
 func (s situation) change() (pb.ConfChangeType, cluster.NodeID) {
@@ -168,7 +181,7 @@ func (s situation) heir() cluster.NodeID {
 func (s situation) fitHeir(nodes []cluster.NodeID) cluster.NodeID {
 	leaving := !slices.Contains(s.want, s.self)
 	for _, node := range nodes {
-		if f, _ := s.follower(node); f.keepsUp && !f.behind && f.steady && (leaving || !f.slower) && s.members.IsVoter(node) {
+		if f, _ := s.follower(node); f.keepsUp && !f.behind && !f.halted && f.steady && (leaving || !f.slower) && s.members.IsVoter(node) {
 			return node
 		}
 	}
@@ -181,7 +194,7 @@ func (s situation) quickerHeir() (heir cluster.NodeID) {
 	for _, node := range s.want {
 		if f, _ := s.follower(node); f.quicker && f.keepsUp && s.members.IsVoter(node) {
 			quicker++
-			if heir == 0 && f.steady && !f.behind {
+			if heir == 0 && f.steady && !f.behind && !f.halted {
 				heir = node
 			}
 		}

@@ -14,6 +14,9 @@ import (
 //
 // A node that is stuck anywhere gives up all its leads, since its groups share cores and chores. Its pulses say so as
 // they would of a stalled disk, and so the others hand it no lead and no reads.
+//
+// That comes too late for a write on a busy cluster. So a node with cores to spare gives its leads away in half that time,
+// to nodes that have not halted. Slow work would fill its cores, or would halt the other replicas too.
 const (
 	lookInterval = 250 * time.Millisecond
 	// stuckAfter leaves a write, which is given up after 4 s, the time to reach the next leader.
@@ -43,6 +46,7 @@ type activity struct {
 	// These belong to the watchdog.
 	seen  uint64
 	still time.Duration
+	idled bool // see wedged
 }
 
 // expect notes a move, and that the next is due within a time.
@@ -67,11 +71,17 @@ func (a *activity) look(progress uint64, leniency time.Duration) bool {
 	return stuck
 }
 
+// wedged follows look. It reports whether the work has stood still for half of its patience, and not for the node's load.
+func (a *activity) wedged(leniency time.Duration, loaded bool) bool {
+	patience := time.Duration(a.patience.Load())
+	a.idled = a.still > 0 && patience > 0 && (a.idled || !loaded && a.still >= patience/2+leniency)
+	return a.idled
+}
+
 // Stall is why a node is stuck.
 type Stall struct {
 	Reason string
 	since  time.Duration
-	deaf   bool // it cannot take Raft's messages
 }
 
 // Stall returns nil unless some part of this node makes no progress. It never waits.
@@ -113,6 +123,7 @@ func (h *Host) watch() {
 // look returns the stall that has lasted longest, as that is likely to be the cause of any others.
 func (h *Host) look() (oldest *Stall) {
 	now, leniency, deaf, halted := h.rt.Now(), h.peers.Pulses.Leniency(), false, false
+	loaded, wedged, wedgedRaft := h.peers.Pulses.Loaded(), false, false
 	note := func(a *activity, reason string) {
 		if oldest == nil || now-a.still < oldest.since {
 			oldest = &Stall{Reason: reason, since: now - a.still}
@@ -143,12 +154,15 @@ func (h *Host) look() (oldest *Stall) {
 			deaf = true
 		}
 		halted = halted || r.applying.halted.Load() || r.stepping.halted.Load()
+		wedged = r.applying.wedged(leniency, loaded) || wedged
+		wedgedRaft = r.stepping.wedged(leniency, loaded) || wedgedRaft
+	}
+	deaf = deaf || wedgedRaft
+	if wasWedged, wasDeaf := h.wedged.Swap(wedged), h.deaf.Swap(deaf); wedged && !wasWedged || deaf && !wasDeaf {
+		h.rt.Go(func() { h.log.Info("a replica stands still, so others may take this node's leads", "takes_messages", !deaf) })
 	}
 	if !h.halted.Swap(halted) && halted {
 		h.Rouse() // so that its pulses tell soon
-	}
-	if oldest != nil {
-		oldest.deaf = deaf
 	}
 	return oldest
 }

@@ -83,6 +83,32 @@ func TestAWedgedLeaderIsReplacedAndShown(t *testing.T) {
 	})
 }
 
+// On a busy cluster, a write needs over half of its time once it has found a leader that works.
+func TestAWedgedLeaderTakesUnderHalfOfAWritesTime(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulateShape(seed&^growing, func(*sim.World) shape { return shape{nodes: 4, groups: 1, windows: 1} }, func(r *rig) {
+			for _, m := range r.Machines {
+				m.Disk.MinSync, m.Disk.MaxSync = time.Millisecond, 2*time.Millisecond
+			}
+			r.writeFor(5 * time.Second)
+			victim := r.leaderOf(0)
+			victim.Wedge(func(id cluster.GroupID) bool { return id == 0 })
+			began := r.World.Now()
+			r.Must(r.writeEvery(r.other(victim), 0, 1))
+			if took := r.World.Now() - began; took > postLimit/2 {
+				r.World.Failf("the write took %v", took)
+			}
+			for range 100 {
+				if r.Sleep(20 * time.Millisecond); slices.Contains(r.leads(victim), 0) {
+					r.World.Failf("node %d was given the lead again", victim.ID)
+				}
+			}
+			victim.Wedge(nil)
+		})
+	})
+}
+
 // The leader has logged a voter's removal, but never applies it. That voter does, and can lead no more.
 func TestALeaderThatWedgesInAMoveIsReplaced(t *testing.T) {
 	t.Parallel()

@@ -61,6 +61,8 @@ type WriteHeader struct {
 	// Carries says that the points come from another name, so those that are too old are lost as if they had expired.
 	Carries bool
 	Results *Results // nil unless the points are a rule's
+	// Delayed says that earlier calls have used some of the part's time. An older leader ignores that.
+	Delayed bool
 }
 
 // Results says which room the points of a rule may take. An older leader treats them as a sender's.

@@ -146,8 +146,8 @@ func (z *Results) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
@@ -180,6 +180,7 @@ func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.Results.ReadersAlerts[za0001])
 		}
 	}
+	o = msgp.AppendBool(o, z.Delayed)
 	return
 }
 
@@ -362,6 +363,14 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Delayed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delayed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -385,6 +394,7 @@ func (z *WriteHeader) Msgsize() (s int) {
 			s += msgp.StringPrefixSize + len(z.Results.ReadersAlerts[za0001])
 		}
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -22,6 +22,8 @@ const (
 	bulkWindowPoints = 1024
 	// bulkTries bounds how often files are built in vain because other writes keep landing between their points.
 	bulkTries = 2
+	// A part of under so many times Tuning.BulkPoints is modest: the log can take it, in a third of the steps that files need.
+	modestBulk = 4
 	// liveAge is that from which a point is history that is being loaded, and which few charts meet before its seal.
 	liveAge = 10 * time.Minute
 	// travelTime is how long after a tick nearly all parts have come that left their gateways on it.
@@ -71,7 +73,7 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	defer way.end()
 	for try := 0; ; try++ {
 		began := r.state.Stats().Applied
-		result, err := r.write(ctx, &way, part, try < bulkTries)
+		result, err := r.write(ctx, &way, part, try < s.triesAsFiles(header))
 		if way.refused != nil {
 			result, err = way.conclude(ctx)
 		}
@@ -95,6 +97,18 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		}
 		s.metrics.staleWrites.Inc()
 	}
+}
+
+// triesAsFiles returns how often a part may go into files before it takes the log. A modest one has hardly more time than
+// a small one, so files get only the first try of all.
+func (s *Service) triesAsFiles(header *WriteHeader) int {
+	switch {
+	case header.Points >= modestBulk*s.Tuning.BulkPoints:
+		return bulkTries
+	case header.Delayed:
+		return 0
+	}
+	return 1
 }
 
 // receiptOf returns the answer to a write that has been applied. began is an index that had been applied before, or zero.
