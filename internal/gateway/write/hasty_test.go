@@ -2,13 +2,16 @@ package write
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -128,6 +131,31 @@ func TestHastySendersDoNotProlongAnOutage(t *testing.T) {
 			withHastyFleet(t, func(f *hastyFleet) { f.patience, f.repeats = patience, true; f.run() })
 		})
 	}
+}
+
+// A third of the cluster stores what comes, and the rest should take 10 s for what it is owed.
+func TestHastySendersLetAClusterCatchUpAfterALongOutage(t *testing.T) {
+	const outage, after, every = 20 * time.Second, 5 * time.Second, 3 * hastyWriteTime
+	var behind atomic.Bool
+	withHastyFleet(t, func(f *hastyFleet) {
+		f.patience, f.repeats, f.down, f.back = 2*time.Second, true, time.Second, time.Second+outage
+		sent, owed := 0, 0
+		for ; f.Now() < f.back+after; f.Sleep(f.world.Between(every/2, 3*every/2)) {
+			r := reading(sent)
+			f.Go(func() { f.send(r, f.back+after) })
+			if sent++; f.Now() < f.back {
+				owed = sent - len(f.stored)
+			}
+		}
+		if sent-len(f.stored) > owed*4/5 {
+			behind.Store(true)
+		}
+	})
+	var broken error
+	if behind.Load() {
+		broken = errors.New("the cluster does not catch up")
+	}
+	knownbug.Expect(t, "hasty_senders_outlast_a_long_outage", broken, "the cluster does not catch up")
 }
 
 func TestWritesThatGiveWayAreStoredThoughNobodyRepeatsThem(t *testing.T) {

@@ -2,10 +2,12 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
@@ -14,18 +16,25 @@ import (
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
+const longGaps = "gaps of over 10 s between writes"
+
 // The group needs a reign, each of whose steps waits for several syncs. Each write has the 4 s of a post.
 func TestAGroupWithOneReplicaDownAndOneRestartedComesBackOnSlowDisks(t *testing.T) {
 	t.Parallel()
 	for _, nodes := range []int{5, 8} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
-			sim.Seeds(t, 2, func(seed uint64) sim.Result {
+			counts := sim.Seeds(t, 2, func(seed uint64) sim.Result {
 				size := func(*sim.World) shape {
 					return shape{nodes: nodes, groups: 1 + int(seed%4), windows: 1, deadAfter: 30 * time.Second}
 				}
 				return simulateShape(seed&^growing, size, func(r *rig) { r.restartBesideADeadReplica(seed) })
 			})
+			var broken error
+			if counts[longGaps] > 0 {
+				broken = errors.New("no write was stored for over 10 s")
+			}
+			knownbug.Expect(t, "slow_syncs_prolong_a_reign", broken, "no write was stored for over 10 s")
 		})
 	}
 }
@@ -55,6 +64,9 @@ func (r *rig) restartBesideADeadReplica(seed uint64) {
 			r.World.Failf("no write was stored for %v: %v", r.World.Now()-last, err)
 		}
 		if err == nil {
+			if r.World.Now()-last > 10*time.Second {
+				r.Counts[longGaps]++
+			}
 			last = r.World.Now()
 		}
 		r.Sleep(100 * time.Millisecond)
