@@ -111,7 +111,9 @@ func learn(ctx context.Context, node *admin.Client, change *rename.Change, comma
 		return err
 	}
 	change.Markers, change.Fresh = true, !slices.Contains(unfinished, command)
-	change.Losses = version.InUse >= int(versions.Version8)
+	if change.Losses = version.InUse >= int(versions.Version8); change.Losses {
+		change.Following = node.LookUpFollowing
+	}
 	fields, err := node.Fields(ctx)
 	change.Fields = map[string]admin.Field{}
 	for _, f := range fields {

@@ -108,3 +108,72 @@ func TestResultsThatAreRenamedWithoutTheirPointsOutlastAChangeOfTheirRule(t *tes
 	s.shardline("admin", "delete", "x", "--yes")
 	s.awaitText(s.dailySums("T5"), `"series":[]`)
 }
+
+const chainOfDays = `rules:
+  - {name: hours, store: {series: '{_measurement="m"}', every: 3h, functions: sum, into: hours}}
+  - {name: days, store: {series: '{_measurement="hours"}', every: 1d, functions: sum, into: days}}`
+
+// switchSender gives T1 a 1 in each hour of five days, of which those from some hour on come from its new site. It returns their start.
+func (s *site) switchSender(hour int) time.Time {
+	start := time.Now().Truncate(24 * time.Hour).Add(-6 * 24 * time.Hour)
+	var lines strings.Builder
+	for i := range 120 {
+		site := map[bool]string{true: "a", false: "b"}[i < hour]
+		fmt.Fprintf(&lines, "m,site=%s,turbine=T1 x=1 %d\n", site, start.Add(time.Duration(i)*time.Hour).UnixNano())
+	}
+	s.write(lines.String())
+	s.shardline("rule", "apply", s.save("rules.yaml", chainOfDays))
+	s.awaitText(s.sumsOfSums(`turbine=\"T1\"`, "sum"), fmt.Sprintf(`"sum":[%d]`, hour), fmt.Sprintf(`"sum":[%d]`, 120-hour))
+	return start
+}
+
+func (s *site) sumsOfSums(match, function string) func() string {
+	return func() string {
+		return s.answerTo("/api/v1/aggregate", `{"series": ["x_sum_sum{`+match+`}"], "functions": ["`+function+`"]}`)
+	}
+}
+
+// expireUpTo lets the raw points go that are before half past some hour.
+func (s *site) expireUpTo(hour time.Time, left int) {
+	s.shardline("admin", "retention", "--match", "x", "--keep", fmt.Sprintf("%dm", int(time.Since(hour).Minutes())-30), "--yes")
+	s.awaitText(func() string {
+		return s.answerTo("/api/v1/aggregate", `{"series": ["x"], "functions": ["count"], "by": []}`)
+	}, fmt.Sprintf(`"count":[%d]`, left))
+}
+
+// The rules work between the move of the raw points and that of the statistics. So they leave the old name a part of the day of the
+// cut-off, and leave that day out under the new one.
+func TestARenameMakesAChainWholeUnderTheNewName(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.expireUpTo(s.switchSender(85).Add(36*time.Hour), 83)
+	s.shardline("admin", "rename", `x{site="a"}`, "--label", "site=b", "--yes")
+	s.awaitText(s.sumsOfSums(`site=\"a\"`, "sum"), `"sum":[39]`)
+	s.awaitText(func() string { return s.shardline("rule", "list") }, "LEFT OUT")
+	s.shardline("admin", "rename", `{site="a"}`, "--label", "site=b", "--yes")
+	s.wantWholeDays()
+}
+
+func (s *site) wantWholeDays() {
+	s.awaitText(s.sumsOfSums(`site=\"b\"`, "sum"), `"sum":[120]`)
+	s.wantText(s.sumsOfSums(`site=\"b\"`, "min")(), `"min":[24]`)
+	s.wantText(s.sumsOfSums(`site=\"a\"`, "sum")(), `"series":[]`)
+	s.awaitText(func() string { return s.shardline("rule", "list") }, "!LEFT OUT")
+}
+
+func TestARenameJoinsTheStatisticsOfTheWindowInWhichTheSenderSwitched(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.expireUpTo(s.switchSender(85).Add(36*time.Hour), 83)
+	s.fails("already has another value", "admin", "rename", `{site="a",_measurement!="m"}`, "--label", "site=b", "--yes")
+	s.shardline("admin", "rename", `{site="a"}`, "--label", "site=b", "--yes")
+	s.wantWholeDays()
+}
+
+// The old name's statistic of that window is the only record of its points.
+func TestARenameDropsNoFinalStatisticForTheNewNamesOwn(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.expireUpTo(s.switchSender(13).Add(36*time.Hour), 83)
+	s.wantText(s.fails("already has another value", "admin", "rename", `{site="a"}`, "--label", "site=b", "--yes"), "nothing was changed")
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/retention"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -100,4 +101,24 @@ func (n *Node) LookUpRetention(ctx context.Context, req admin.RetentionLookup) (
 		err = cluster.Errorf(cluster.Unavailable, "no group has said how far its points have expired: finish the upgrade, if one is under way")
 	}
 	return kept, err
+}
+
+// LookUpFollowing tells a rename which statistics follow their points to the new name.
+func (n *Node) LookUpFollowing(ctx context.Context, req admin.FollowingLookup) (*admin.Following, error) {
+	picks, err := selector.ParseAll(req.Selectors)
+	if err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "selectors: %v", err)
+	}
+	olds := make([]series.Series, len(req.Series))
+	for i, s := range req.Series {
+		olds[i] = series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
+	}
+	all, err := n.Rules.Following(ctx, picks, series.Renaming{Name: req.Name, Labels: req.Labels}, olds)
+	following := &admin.Following{Spans: make([][][2]int64, len(all))}
+	for i, spans := range all {
+		for _, span := range spans {
+			following.Spans[i] = append(following.Spans[i], [2]int64{span.First, span.Last})
+		}
+	}
+	return following, err
 }

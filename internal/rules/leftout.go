@@ -32,9 +32,10 @@ func (r *round) leaveOutFinal(ctx context.Context, results []result) error {
 	if err != nil {
 		return err
 	}
-	readers := r.readerWindows()
+	readers, counted := r.readerWindows(), rule.MarksOf(r.watch.LeftOut)
 	for i := range results {
 		res := &results[i]
+		r.noteNoLongerFinal(res, counted[res.source.device])
 		var points []chart.Point
 		near := widened(res.source.Span, readers)
 		for _, final := range earlier[i] {
@@ -185,6 +186,18 @@ func (r *round) findUnstored(ctx context.Context, results []result) (lost []rete
 		}
 	}
 	return lost, nil
+}
+
+// noteNoLongerFinal takes back the count of the left-out windows whose sources have since come. If another series of the device
+// still lacks one, the report has it as left out too.
+func (r *round) noteNoLongerFinal(res *result, counted []rule.Span) {
+	for _, span := range counted {
+		for _, p := range pointsIn(res.points, span) {
+			if !res.final.has(p.T) {
+				r.report.Regained = append(r.report.Regained, rule.Mark{Device: res.source.device, Span: r.wholeWindows(rule.Including(p.T, p.T))})
+			}
+		}
+	}
 }
 
 func (r *round) noteLeftOut(m rule.Mark) {

@@ -38,7 +38,7 @@ mutant rules-chain-new storage/state/watch_hold.go 'w.wait.isFed() && w.reads(r)
 mutant rules-left-out rules/leftout.go 'return r.lose(ctx, lost)' 'return nil' ./internal/sim/promises -run TestAChainThatComesAfterExpiry
 mutant rules-erased storage/state/delete.go 's.noteErased(r, e.First, e.Last)' '' ./internal/sim/promises -run TestTheEndOfAChainFollowsADelete
 mutant rules-erased-by-rule rules/erased.go 'return r.lose(ctx, records)' 'return r.lose(ctx, records[:0])' ./internal/sim/promises -run TestTheEndOfAChainFollowsADelete
-mutant rules-erased-only rules/erased.go 'own.Less(record.Erased)' 'own.Less(own)' ./internal/sim/promises -run TestTheEndOfAChainKeepsAWindow
+mutant rules-erased-only rules/erased.go 'for _, record := range records {' 'for _, record := range append(records[:0], lost...) { record.Erased = record.Spans' ./internal/sim/promises -run TestTheEndOfAChainKeepsAWindow
 mutant rules-erased-with-result rules/erased.go 'p != nil && p.T == probes[i].t' 'p == nil || p.T == probes[i].t' ./internal/sim/promises -run TestAChainStoresNoPartOfADeleted
 mutant rules-regained rules/leftout.go 'return r.Leaders.Bestow(ctx, regained, nil)' 'return nil' ./internal/sim/promises -run TestAChainStoresNoPartOfADeleted
 mutant rules-left-out-earlier rules/leftout.go 'final.To <= near.From {' 'false {' ./internal/sim/promises -run TestARuleThatJoinsAChainLater

@@ -13,7 +13,7 @@ import (
 )
 
 // repeatable are the changes that do no harm if two nodes carry them out. Any other might undo one that came between, or fail at its own first try.
-var repeatable = []string{RevokePath, NodePath, RetentionPreviewPath, RetentionLookupPath, RenamesPath, sealPath}
+var repeatable = []string{RevokePath, NodePath, RetentionPreviewPath, RetentionLookupPath, RenamesPath, FollowingPath, sealPath}
 
 // do sends a request to each node in turn, until one serves or refuses it. That one gets the next request first.
 func (c *Client) do(ctx context.Context, method, path string, in, out any) (failure error) {

@@ -8,6 +8,7 @@ import (
 // The endpoints that a rename needs beside those of points.
 const (
 	RenamesPath         = "/api/v1/admin/renames"
+	FollowingPath       = "/api/v1/admin/renames/following"
 	RetentionLookupPath = "/api/v1/admin/retention/lookup"
 )
 
@@ -42,6 +43,20 @@ type Kept struct {
 	Keep    []int64 `json:"keep_ns"` // for each series; zero is for ever
 }
 
+// FollowingLookup asks about some of the series that a rename picks.
+type FollowingLookup struct {
+	Selectors []string          `json:"selectors"`
+	Name      string            `json:"name,omitempty"`
+	Labels    map[string]string `json:"labels,omitempty"`
+	Series    []NamedSeries     `json:"series"`
+}
+
+// Following answers that. For each series it has the first and last times of the spans in which its points are statistics that a
+// rule works out again under the new name.
+type Following struct {
+	Spans [][][2]int64 `json:"spans_ns"`
+}
+
 // Renames returns the commands of the unfinished ones.
 func (c *Client) Renames(ctx context.Context) ([]string, error) {
 	var list Renames
@@ -58,4 +73,10 @@ func (c *Client) ChangeRename(ctx context.Context, change RenameChange) error {
 func (c *Client) LookUpRetention(ctx context.Context, series []NamedSeries) (*Kept, error) {
 	kept := new(Kept)
 	return kept, c.do(ctx, http.MethodPost, RetentionLookupPath, RetentionLookup{series}, kept)
+}
+
+// LookUpFollowing needs cluster version 8.
+func (c *Client) LookUpFollowing(ctx context.Context, lookup FollowingLookup) (*Following, error) {
+	following := new(Following)
+	return following, c.do(ctx, http.MethodPost, FollowingPath, lookup, following)
 }

@@ -83,6 +83,7 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 	mux.Handle("POST "+admin.RetentionPath, change(s, "retention", n.ChangeRetention))
 	mux.Handle("POST "+admin.RetentionPreviewPath, answer(n.PreviewRetention))
 	mux.Handle("POST "+admin.RetentionLookupPath, answer(n.LookUpRetention))
+	mux.Handle("POST "+admin.FollowingPath, answer(n.LookUpFollowing))
 	mux.Handle("GET "+admin.RenamesPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Renames(ctx) }))
 	mux.Handle("POST "+admin.RenamesPath, change(s, "rename", n.AdmitRename))
 	mux.Handle("POST "+admin.FieldsPath, change(s, "fields", n.ChangeFields))

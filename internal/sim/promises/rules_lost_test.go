@@ -68,7 +68,7 @@ func TestAChainThatComesAfterExpiryStoresNoPartialWindow(t *testing.T) {
 	})
 }
 
-// The points that are left begin with a short window, or only after an empty one.
+// P1 gets P0's points as by a rename, while only the first rule runs. They begin with a short window, or only after an empty one.
 func TestARuleThatJoinsAChainLaterStoresNoPartialWindow(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
@@ -80,8 +80,11 @@ func TestARuleThatJoinsAChainLaterStoresNoPartialWindow(t *testing.T) {
 			r.Await(3*time.Minute, r.hasPoints("a", sumsAt(anHour, keptFrom, 36)))
 			r.applyRules(ruleFile(threeLevels[0]))
 			r.settlesAt("a_sum", sumsAt(shortWindow, keptFrom, 36))
+			r.copyLost(`a{turbine="P0"}`, series.Renaming{Labels: map[string]string{"turbine": "P1"}})
+			r.put("a", 1, modelHour(keptFrom), time.Hour, slices.Repeat([]float64{1}, 36-keptFrom)...)
+			r.settlesAt(sumsOf(1), sumsAt(shortWindow, keptFrom, 36))
 			r.applyRules(ruleFile(threeLevels[1]))
-			r.settlesAt("a_sum_sum", sumsAt(longWindow, 24, 36))
+			r.settlesAt(`a_sum_sum{turbine="P1"}`, sumsAt(longWindow, 24, 36))
 		})
 	})
 }

@@ -124,6 +124,8 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	s.markFiles(b.Files, b.By)
 	if b.By.IsSender() {
 		s.noteSentFiles(b.Files)
+	} else if b.By == ResultsWriter {
+		s.checkCarriedFiles(b.Files)
 	}
 	s.credit(b.By, points)
 	receipt := b.Receipt

@@ -133,6 +133,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if s.HeadPoints > before {
 		s.markWrite(w.By)
 		s.noteSentWrite(w.By)
+		s.checkCarriedWrite(w)
 	}
 	if w.By.Epoch != 0 && !s.restoresMarkers() {
 		s.credit(w.By, s.HeadPoints-before)

@@ -52,10 +52,17 @@ func (c *Change) checkTargets(ctx context.Context, cluster *client.Client, moves
 		}
 	}
 	first, last := extent(moves)
+	knowsFollowing := false
 	check := func(has *Move) error {
 		m := byTarget[keyOf(has.From)]
 		if m == nil || has.First > m.Last || has.Last < m.First {
 			return nil
+		}
+		if !knowsFollowing {
+			if err := c.noteFollowing(ctx, moves); err != nil {
+				return err
+			}
+			knowsFollowing = true
 		}
 		return c.compare(ctx, cluster, m, max(m.First, has.First), min(m.Last, has.Last))
 	}
@@ -102,6 +109,7 @@ func (c *Change) compare(ctx context.Context, cluster *client.Client, m *Move, f
 		switch t = has.t; {
 		case err != nil || t == math.MaxInt64:
 			return err
+		case m.followsAt(t):
 		case gets.t == t && gets != has:
 			return m.conflictAt(t)
 		case gets.t != t && !c.Merge:

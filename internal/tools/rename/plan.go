@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -30,6 +31,8 @@ type Change struct {
 	Merge bool
 	// Retention asks the cluster what it keeps. It is nil if no rule expires points.
 	Retention func(context.Context, []admin.NamedSeries) (*admin.Kept, error)
+	// Following asks the cluster which statistics follow their points. It is nil unless that records Losses.
+	Following func(context.Context, admin.FollowingLookup) (*admin.Following, error)
 	// Markers says that the cluster stores stale markers, spared values and Fields.
 	Markers bool
 	Fields  map[string]admin.Field // by name
@@ -47,6 +50,8 @@ type Move struct {
 
 	value  *point // of a Move that stands for a spared value, if the cluster tells it
 	spared *Move  // in a span to compare, the one that stands for its old series' value
+
+	following retention.Spans // see noteFollowing
 
 	keep int64 // the age at which its points expire, unless the new name would keep them for ever or for less
 	due  bool  // all its points have that age

@@ -67,12 +67,17 @@ func (m *Move) noteRetention(reached, old, next int64) error {
 	return nil
 }
 
-// Left returns the moves that remain after a run, once the points that are due have had the time to expire.
+// Left returns the moves that remain after a run, once the points that are due have had the time to expire, and rules the time to
+// erase the statistics of those that have moved.
 func (c *Change) Left(ctx context.Context, cluster *client.Client) ([]*Move, error) {
 	const look = time.Second
 	for waited := time.Duration(0); ; waited += look {
 		moves, err := c.list(ctx, cluster)
-		if err != nil || len(moves) == 0 || waited >= dueTime || slices.ContainsFunc(moves, func(m *Move) bool { return !m.due }) {
+		if err == nil {
+			err = c.noteFollowing(ctx, moves)
+		}
+		stays := func(m *Move) bool { return !m.due && (!m.followsAt(m.First) || !m.followsAt(m.Last)) }
+		if err != nil || len(moves) == 0 || waited >= dueTime || slices.ContainsFunc(moves, stays) {
 			return moves, err
 		}
 		if err := sched.Sleep(ctx, sched.Real, look); err != nil {

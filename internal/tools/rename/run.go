@@ -134,7 +134,7 @@ func (j *Job) turn(ctx context.Context, moves []*Move) ([]*Move, error) {
 		if errors.Is(err, client.Conflict) && j.hasLostBaton(ctx) {
 			return moves, errOvertaken
 		}
-		if failures++; isPassing(err) && failures < tries && sched.Sleep(ctx, sched.Real, time.Duration(failures-1)*100*time.Millisecond) == nil {
+		if failures++; j.isPassing(ctx, step, err) && failures < tries && sched.Sleep(ctx, sched.Real, time.Duration(failures-1)*100*time.Millisecond) == nil {
 			continue
 		} else if errors.Is(err, client.Conflict) {
 			return moves, fmt.Errorf("points keep coming between those of %s: have their sender use the new name first", step[0].From)
@@ -178,11 +178,20 @@ func firstStep(moves []*Move, limit int64) []*Move {
 	return moves
 }
 
-// isPassing reports whether a step may succeed from a newer snapshot. Its oldest points may have expired meanwhile.
-func isPassing(err error) bool {
+// isPassing reports whether a step may succeed from a newer snapshot. Its oldest points may have expired meanwhile, or a rule
+// may have stored a statistic under the new name.
+func (j *Job) isPassing(ctx context.Context, step []*Move, err error) bool {
+	if !errors.Is(err, client.RefusedPoints) {
+		return errors.Is(err, client.Conflict)
+	}
 	refusal, _ := errors.AsType[*client.Error](err)
-	return errors.Is(err, client.Conflict) ||
-		errors.Is(err, client.RefusedPoints) && !slices.ContainsFunc(refusal.Refused, func(r client.Refusal) bool { return r.Reason != "too_old" })
+	lasting := slices.DeleteFunc(slices.Clone(refusal.Refused), func(r client.Refusal) bool { return r.Reason == "too_old" })
+	if len(lasting) == 0 || j.Change.noteFollowing(ctx, step) != nil {
+		return len(lasting) == 0
+	}
+	return !slices.ContainsFunc(lasting, func(r client.Refusal) bool {
+		return r.Reason != "conflict" || !slices.ContainsFunc(step, func(m *Move) bool { return m.followsAt(r.T) })
+	})
 }
 
 // tally is how many points have moved, with stale markers and without.
@@ -217,7 +226,8 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 		return 0, tally{}, err
 	}
 	defer in.Close()
-	if err := j.rewrite(ctx, exactly(targets, first, last)); err != nil {
+	own := &ownStatistics{change: j.Change, step: step}
+	if err := j.rewrite(ctx, exactly(targets, first, last), own); err != nil {
 		return 0, tally{}, err
 	}
 	writer := j.Cluster.NewBulkWriter(ctx, client.BulkOptions{})
@@ -227,6 +237,9 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 			if batch[i].Series = m.To; !m.copied || end > m.copiedTo {
 				m.copied, m.copiedTo = true, end
 			}
+		}
+		if batch = own.leaveOut(batch); len(batch) == 0 {
+			return nil
 		}
 		return writer.Send(batch, nil)
 	}}
@@ -250,13 +263,16 @@ func (j *Job) move(ctx context.Context, step []*Move, limit int64) (last int64, 
 
 // rewrite replaces any points that the targets already have with themselves, so that they count as newly stored. The copies
 // of those would be mere replays, and a rename in the other direction could then erase them while this one erases the originals.
-func (j *Job) rewrite(ctx context.Context, targets client.Scope) error {
+func (j *Job) rewrite(ctx context.Context, targets client.Scope, own *ownStatistics) error {
 	in, err := j.Cluster.Export(ctx, targets)
 	if err != nil {
 		return err
 	}
 	defer in.Close()
 	out := copier{send: func(batch []client.Points) error {
+		if err := own.add(ctx, batch); err != nil {
+			return err
+		}
 		_, err := j.Cluster.Replace(ctx, &client.Replacement{
 			Points: batch, UnchangedSince: in.Snapshot, SamePoints: j.Change.Losses, Reason: "stored again unchanged, for a rename",
 		})
