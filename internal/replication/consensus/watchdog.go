@@ -159,7 +159,9 @@ func (h *Host) look() (oldest *Stall) {
 	}
 	deaf = deaf || wedgedRaft
 	if wasWedged, wasDeaf := h.wedged.Swap(wedged), h.deaf.Swap(deaf); wedged && !wasWedged || deaf && !wasDeaf {
-		h.rt.Go(func() { h.log.Info("a replica stands still, so others may take this node's leads", "takes_messages", !deaf) })
+		h.rt.Go(func() { // the log may block
+			h.log.Info("a replica stands still, so others may take this node's leads", "takes_messages", !deaf)
+		})
 	}
 	if !h.halted.Swap(halted) && halted {
 		h.Rouse() // so that its pulses tell soon
