@@ -64,6 +64,18 @@ func TestAFloodOfStringsCountsInTheHeadsAndLeavesWithThem(t *testing.T) {
 	}
 }
 
+func TestTheStringsOfDeletedPointsCountWithTheirTombstones(t *testing.T) {
+	r, flood := replayed{New(0), t}, make([]string, 100)
+	for i := range flood {
+		flood[i] = fmt.Sprintf("alarm %1000d", i)
+	}
+	r.writeText(0, flood...)
+	r.do(&Delete{Checked: r.Applied, Series: []uint32{0}, Sealed: []int64{0}, Newest: 99, Last: 99, Done: true}, nil)
+	if r.HeadBytes > 10_000 || r.TombstoneBytes() < 100_000 {
+		t.Errorf("the heads count %d bytes, and the tombstones %d", r.HeadBytes, r.TombstoneBytes())
+	}
+}
+
 func TestTwoStringsOfOneCodeAreToldApart(t *testing.T) {
 	const a, b = "4b047ba61b0cca8a", "1efeae6b4edbcd18"
 	if spell.Code(a) != spell.Code(b) {

@@ -30,7 +30,7 @@ const (
 func (s *State) TombstoneBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.manifest.entombed
+	return s.manifest.entombed + s.strings.buried.bytes()
 }
 
 // BurialBytes returns about what erasing the unsealed points of some views would add to that.
