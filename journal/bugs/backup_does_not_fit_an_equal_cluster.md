@@ -2,9 +2,11 @@
 
 State: fixed
 
+Covers: churn_makes_backup_unrestorable
+
 **Found by** a tester of the core, a model. Release 0.7.0 does not have it.
 
-**How it showed.** The index was 0.95 full, and each series had lost several bursts of points to expiry. A restore into an equal cluster loaded nothing, as its index had "no room".
+**How it showed.** The index was 0.95 full, and each series had lost several bursts of points to expiry. A restore into an equal cluster loaded nothing, as its index had "no room". So it was with an empty index, after 80,000 short-lived series had expired.
 
 **Cause.** A restore first logs the lost spans, and its check of room counted them. Writes are admitted without them.
 

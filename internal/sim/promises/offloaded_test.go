@@ -281,6 +281,29 @@ func TestAnObjectOutlastsItsPointsByTheDelayWhateverTheClocksSay(t *testing.T) {
 	})
 }
 
+func TestOneWrongClockMovesNoSlice(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.offloadHistory()
+			wrong, year := r.leaderOf(0), 365*24*time.Hour
+			wrong.Process.Skew = -year
+			r.Sleep(3 * time.Minute)
+			r.Must(r.hasNoSlices())
+
+			wrong.Process.Skew = 0
+			r.Must(r.changeOffload(r.Any(), admin.OffloadChange{After: new(30 * 24 * time.Hour)}))
+			r.awaitOffload(r.Any())
+			wrong = r.leaderOf(0)
+			wrong.Process.Skew = year
+			r.Sleep(3 * time.Minute)
+			if o := r.awaitOffload(wrong); o.Files > 0 {
+				r.World.Failf("%d recent slices are offloaded", o.Files)
+			}
+		})
+	})
+}
+
 func (r *rig) requireObjects(want []string) {
 	for _, path := range want {
 		if !slices.Contains(r.objects(), path) {

@@ -20,16 +20,16 @@ type agreedTime struct{ earliest, latest int64 }
 var unsetClock = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
 func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
-	return r.askClocksOf(ctx, r.svc.Host.Status(r.group).Voters)
+	return r.svc.askClocksOf(ctx, r.svc.Host.Status(r.group).Voters)
 }
 
-func (r *replica) askClocksOf(ctx context.Context, voters []cluster.NodeID) (agreedTime, error) {
-	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
+func (s *Service) askClocksOf(ctx context.Context, voters []cluster.NodeID) (agreedTime, error) {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
 	times := make([]int64, len(voters))
-	err := sched.Each(r.svc.Runtime, len(voters), len(voters), func(i int) error {
+	err := sched.Each(s.Runtime, len(voters), len(voters), func(i int) error {
 		times[i] = math.MinInt64
-		reply, err := clockMethod.Call(ctx, r.svc.Net, voters[i], &rpc.Empty{})
+		reply, err := clockMethod.Call(ctx, s.Net, voters[i], &rpc.Empty{})
 		if err == nil {
 			times[i] = reply.UnixNanos
 		}
@@ -41,6 +41,16 @@ func (r *replica) askClocksOf(ctx context.Context, voters []cluster.NodeID) (agr
 	}
 	silent, _ := slices.BinarySearch(times, math.MinInt64+1)
 	return agreedTime{times[(len(times)-1)/2], times[silent+len(times)/2]}, nil
+}
+
+// ClockError returns how far this node's wall clock is ahead of what a majority of the control group allow.
+func (s *Service) ClockError(ctx context.Context) (time.Duration, error) {
+	agreed, err := s.askClocksOf(ctx, s.Control.Topology().Control.Replicas)
+	if err != nil {
+		return 0, err
+	}
+	own := s.Runtime.Wall().UnixNano()
+	return time.Duration(own - min(max(own, agreed.earliest), agreed.latest)), nil
 }
 
 // expiryTime returns the time that rules are to count from, after the logged ones. It moves only as far as a majority

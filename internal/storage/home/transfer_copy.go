@@ -237,7 +237,7 @@ func (c *copies) checkExpired(ctx context.Context, part []byte, refused []uint32
 		if int(c.from[i]) >= len(groups) { // so it has given nothing yet
 			return nil
 		}
-		now, err := c.askClocksOf(ctx, groups[c.from[i]].Replicas)
+		now, err := c.svc.askClocksOf(ctx, groups[c.from[i]].Replicas)
 		if err == nil && c.state.WithinRetention(part, refused, now.earliest) {
 			return cluster.Errorf(cluster.Overloaded, "the clocks of group %d are ahead of those of group %d, and would expire its points: set them right", c.group, c.from[i])
 		}

@@ -56,12 +56,13 @@ func (m *mover) start(ctx context.Context, g home.Led) {
 
 func (m *mover) moveAll(ctx context.Context, g home.Led) error {
 	for {
+		now := m.now(ctx)
 		files := g.State().FilesOf(cluster.SliceFile)
 		unsettled, _ := g.State().Unsettled()
 		if len(m.Home.Space.Short()) > 0 { // merges may be waiting for the space that this makes
 			unsettled = nil
 		}
-		job, to := nextJob(g.Layout().Topology, files, unsettled, m.Runtime.Wall().UnixNano())
+		job, to := nextJob(g.Layout().Topology, files, unsettled, now)
 		if len(job) > 0 {
 			if err := m.move(ctx, g, job, to); err != nil {
 				return err

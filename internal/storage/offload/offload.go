@@ -67,6 +67,7 @@ type Service struct {
 	disowned  atomic.Bool // the sweeper here has found that the cluster does not own a store
 	found     atomic.Pointer[findings]
 	blanks    *blanks
+	clock     atomic.Pointer[clockCheck]
 
 	mu     locks.Mutex[Service]
 	movers map[cluster.GroupID]*mover

@@ -56,7 +56,8 @@ func (s *Service) serveProgress(ctx context.Context, req *progressRequest) (*Pro
 	if g.Transferring() { // asked first, so that a job which ends meanwhile is seen by its files
 		p.Leftovers++
 	}
-	t, files, now := s.Control.Topology(), g.State().FilesOf(cluster.SliceFile), s.Runtime.Wall().UnixNano()
+	now := s.now(ctx)
+	t, files := s.Control.Topology(), g.State().FilesOf(cluster.SliceFile)
 	p.count(t, files, now)
 	o := t.Offload.Without(0)
 	if leaving := len(o.Without(o.To).Stores) > 0; leaving && p.DueFiles+p.RecalledFiles == 0 && !g.MovesLast() {
@@ -129,7 +130,8 @@ func (s *Service) serveUnneeded(ctx context.Context, req *filesRequest) (*Progre
 	if err != nil {
 		return nil, err
 	}
-	t, files, now := s.Control.Topology(), g.State().FilesOf(cluster.SliceFile), s.Runtime.Wall().UnixNano()
+	now := s.now(ctx)
+	t, files := s.Control.Topology(), g.State().FilesOf(cluster.SliceFile)
 	return &Progress{Leftovers: leftovers(t, files, req.Files, req.Within, now)}, nil
 }
 
@@ -165,7 +167,7 @@ func (s *Service) registerMetrics() {
 			var p Progress
 			if t := s.Control.Topology(); t.Offload != nil {
 				for _, g := range s.Home.Led() {
-					p.count(t, g.State().FilesOf(cluster.SliceFile), s.Runtime.Wall().UnixNano())
+					p.count(t, g.State().FilesOf(cluster.SliceFile), s.checkedNow())
 				}
 			}
 			return float64(of(&p))
