@@ -10,6 +10,6 @@ Covers: churn_makes_backup_unrestorable
 
 **Cause.** A restore first logs the lost spans, and its check of room counted them. Writes are admitted without them.
 
-**Fix.** That check leaves them out too.
+**Fix.** That check leaves them out too. The records of series that have left the index were bounded only by their number, which with labels of 1 KB allowed 20 MB a group. Their names now have a bound in bytes too, which leaves about 5 MB.
 
-**Test.** `TestTheBackupOfAFullIndexWithLostSpansFitsAnEqualCluster`.
+**Test.** `TestTheBackupOfAFullIndexWithLostSpansFitsAnEqualCluster` and `TestRecordsByNameAreBoundedByTheirBytes`.

@@ -49,6 +49,7 @@ type losses struct {
 	forgotten map[series.Series]forgottenLoss
 	unnamed   unnamedLoss
 	bytes     int64
+	nameBytes int       // of the keys of forgotten
 	changed   uint64    // no later entry has bestowed any; a restored replica may know less than the others
 	doubted   []*record // by the entry at hand: see endOlderValues
 }

@@ -17,7 +17,9 @@ const (
 	// leastForgotten is how many records are kept by name, unless the index has more series.
 	leastForgotten = 16 << 10
 	forgottenBytes = 192
-	maxPolicies    = 8
+	// meanForgottenName is the bytes that each of their names may have, so fewer are kept where labels are long.
+	meanForgottenName = 256
+	maxPolicies       = 8
 )
 
 func (f forgottenLoss) lost() retention.Lost {
@@ -27,6 +29,8 @@ func (f forgottenLoss) lost() retention.Lost {
 func (f forgottenLoss) bytes() int64 {
 	return int64(forgottenBytes + lostValueBytes(f.Value) + len(f.Series.Name) + len(f.Series.Device) + spanBytes*(len(f.Spans)+len(f.Undeleted)+len(f.Sent)+len(f.Erased)))
 }
+
+func nameBytesOf(s series.Series) int { return len(s.Name) + len(s.Device) }
 
 func (f forgottenLoss) countsAt(index uint64) bool {
 	return f.From <= index && (f.Until == 0 || index < f.Until)
@@ -49,12 +53,13 @@ func (all *losses) enterByName(known forgottenLoss) {
 	if all.forgotten == nil {
 		all.forgotten = map[series.Series]forgottenLoss{}
 	}
-	all.forgotten[known.Series], all.bytes = known, all.bytes+known.bytes()
+	all.forgotten[known.Series] = known
+	all.bytes, all.nameBytes = all.bytes+known.bytes(), all.nameBytes+nameBytesOf(known.Series)
 }
 
 func (all *losses) dropByName(name series.Series) {
 	if known, has := all.forgotten[name]; has {
-		all.bytes -= known.bytes()
+		all.bytes, all.nameBytes = all.bytes-known.bytes(), all.nameBytes-nameBytesOf(name)
 		delete(all.forgotten, name)
 	}
 }
@@ -111,7 +116,8 @@ func (s *State) outlive(r *record) {
 // boundForgotten leaves an eighth of the room free, so that it seldom sorts.
 func (s *State) boundForgotten() {
 	all, most := &s.losses, max(leastForgotten, len(s.index.series))
-	if len(all.forgotten) <= most || s.Round != 0 || s.isRestoring() { // whose series may be yet to come
+	room := meanForgottenName * most
+	if len(all.forgotten) <= most && all.nameBytes <= room || s.Round != 0 || s.isRestoring() { // whose series may be yet to come
 		return
 	}
 	oldestFirst := slices.SortedFunc(maps.Values(all.forgotten), func(a, b forgottenLoss) int {
@@ -123,7 +129,10 @@ func (s *State) boundForgotten() {
 		return cmp.Or(cmp.Compare(endOfA, endOfB), series.Compare(a.Series, b.Series))
 	})
 	var folded retention.Spans
-	for _, known := range oldestFirst[:len(oldestFirst)-most+most/8] {
+	for _, known := range oldestFirst {
+		if len(all.forgotten) <= most-most/8 && all.nameBytes <= room-room/8 {
+			break
+		}
 		folded = append(folded, known.Spans...)
 		all.dropByName(known.Series)
 	}

@@ -282,6 +282,21 @@ func TestTheOldestRecordsByNameAreFoldedIntoOneForNewSeries(t *testing.T) {
 	x.wantLost(fieldOf("alive"))
 }
 
+func TestRecordsByNameAreBoundedByTheirBytes(t *testing.T) {
+	x, all := newExpiring(t, true), &Bestow{}
+	empty := x.s.IndexBytes()
+	for i := range int64(leastForgotten) {
+		device := series.NewDevice(map[string]string{"id": fmt.Sprintf("%1000d", i)})
+		all.Lost = append(all.Lost, retention.Lost{Series: series.Series{Name: "f", Device: device}, Spans: retention.Spans{pointAtTime(i)}})
+	}
+	all.Checked = x.s.Applied
+	x.apply(all)
+	if took := x.s.IndexBytes() - empty; took < 3<<20 || took > 6<<20 {
+		t.Errorf("they take %d bytes", took)
+	}
+	x.wantLost(all.Lost[leastForgotten-1].Series, pointAtTime(leastForgotten-1))
+}
+
 func TestDataWithoutARecordHasLostWhateverItMay(t *testing.T) {
 	x, mode, kept := newExpiring(t, false), fieldOf("mode"), fieldOf("kept")
 	keep := func(cutoff int64) {
