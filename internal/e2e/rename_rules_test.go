@@ -177,3 +177,39 @@ func TestARenameDropsNoFinalStatisticForTheNewNamesOwn(t *testing.T) {
 	s.expireUpTo(s.switchSender(13).Add(36*time.Hour), 83)
 	s.wantText(s.fails("already has another value", "admin", "rename", `{site="a"}`, "--label", "site=b", "--yes"), "nothing was changed")
 }
+
+// No rule reads the new site. The rename is cut short after each step, and the rules then catch up.
+func TestARenameOutOfTheRulesReachTakesAllTheirResults(t *testing.T) {
+	t.Parallel()
+	const rules = `rules:
+  - {name: hours, store: {series: '{_measurement="m",site="a"}', every: 3h, functions: sum, into: hours}}
+  - {name: days, store: {series: '{_measurement="hours",site="a"}', every: 1d, functions: sum, into: per_day}}
+  - {name: hot, alert: {devices: '{_measurement="m",site="a"}', when: x > 0, hold: 1m}}`
+	s, start := newSite(t, 1), time.Now().Truncate(24*time.Hour).Add(-6*24*time.Hour)
+	for i := range 48 {
+		s.write(fmt.Sprint("m,site=a,turbine=T1 x=1 ", start.Add(time.Duration(i)*time.Hour).UnixNano()))
+	}
+	s.shardline("rule", "apply", s.save("rules.yaml", rules))
+	counts := func(site string) string {
+		return s.answerTo("/api/v1/aggregate", `{"series": ["{site=\"`+site+`\"}"], "functions": ["count"]}`)
+	}
+	all := []string{`"count":[48]`, `"count":[16]`, `"count":[2]`, `"count":[96]`}
+	s.awaitText(func() string { return counts("a") }, all...)
+	s.shardline("admin", "retention", "--match", "x", "--keep", "90d", "--yes")
+
+	node := &admin.Client{URL: s.URLs()[0]}
+	s.check(node.ChangeRename(t.Context(), admin.RenameChange{Command: "rename", SendsLost: true}))
+	change := &rename.Change{
+		Selectors: []string{`{site="a"}`}, Labels: map[string]string{"site": "b"}, Markers: true, Losses: true, Fresh: true,
+		Retention: node.LookUpRetention, Following: node.LookUpFollowing,
+	}
+	for range all {
+		moves := must(change.Plan(t.Context(), s.client)).Moves
+		s.check((&rename.Job{Cluster: s.client, Change: change}).Run(t.Context(), moves[:min(1, len(moves))]))
+		change.Fresh = false
+		time.Sleep(2 * time.Second)
+		s.awaitText(func() string { return s.shardline("rule", "list") }, "!catching up")
+	}
+	s.wantText(counts("b"), all...)
+	s.awaitText(func() string { return counts("a") }, `"series":[]`)
+}

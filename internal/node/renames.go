@@ -113,10 +113,11 @@ func (n *Node) LookUpFollowing(ctx context.Context, req admin.FollowingLookup) (
 	for i, s := range req.Series {
 		olds[i] = series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
 	}
-	all, err := n.Rules.Following(ctx, picks, series.Renaming{Name: req.Name, Labels: req.Labels}, olds)
+	all, err := n.Rules.Moving(ctx, picks, series.Renaming{Name: req.Name, Labels: req.Labels}, olds)
 	following := &admin.Following{Spans: make([][][2]int64, len(all))}
-	for i, spans := range all {
-		for _, span := range spans {
+	for i, moving := range all {
+		following.Ahead = append(following.Ahead, moving.Ahead)
+		for _, span := range moving.Following {
 			following.Spans[i] = append(following.Spans[i], [2]int64{span.First, span.Last})
 		}
 	}

@@ -13,13 +13,20 @@ import (
 	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
-// Rules work between the steps of a rename, so each name may have a statistic of a part of the same window. Where the old one
-// can be worked out again from points that the rename takes along, the new name's own stands, since that follows them.
+// Rules work between the steps of a rename. Under the old name they erase the results whose points have moved, and under the new
+// they may store their own.
 
-// Following returns, for each of some series that a rename picks, the times at which that is so. They are none unless a rule
-// stores both its old name and its new one, from sources that the rename also makes one.
-func (s *Service) Following(ctx context.Context, picks []selector.Selector, renaming series.Renaming, olds []series.Series) ([]retention.Spans, error) {
-	all := make([]retention.Spans, len(olds))
+// Moving is what a rename must know of a series that may be a result.
+type Moving struct {
+	// Ahead is not zero if it must move before its points, since no rule would work it out again. The highest go first.
+	Ahead int
+	// Following has the times at which it is a statistic that rests only on points which the rename takes along.
+	Following retention.Spans
+}
+
+// Moving returns that for each of some series that a rename picks.
+func (s *Service) Moving(ctx context.Context, picks []selector.Selector, renaming series.Renaming, olds []series.Series) ([]Moving, error) {
+	all := make([]Moving, len(olds))
 	if !s.Control.Topology().HasRules {
 		return all, nil
 	}
@@ -29,19 +36,25 @@ func (s *Service) Following(ctx context.Context, picks []selector.Selector, rena
 	}
 	var running []claimed
 	for _, p := range c.programs {
-		if p.isAwaited() && p.spec.IsCurrent() && p.Adopted {
+		if p.isAwaited() {
 			running = append(running, p.ownClaim())
 		}
 	}
 	sources, every := make([][]series.Series, len(olds)), make([]int64, len(olds))
 	read := leaders.LostRequest{First: math.MinInt64, Last: math.MaxInt64, Clock: s.Runtime.Wall().UnixNano()}
 	for i, old := range olds {
-		sources[i], every[i] = sourcesThatMove(running, picks, renaming, old)
+		var follows bool
+		if sources[i], every[i], follows = sourcesThatMove(running, picks, renaming, old); len(sources[i]) > 0 && !follows {
+			all[i].Ahead = levelOf(running, old)
+		}
+		if p := c.named(old.Name); p != nil && p.Alert != nil && !p.Deleted && old.ValueOf(series.MeasurementLabel) == rule.EpisodeMeasurement {
+			all[i].Ahead = len(running) + 1 // it may rest on any statistic
+		}
 		for _, source := range sources[i] {
 			read.Devices = append(read.Devices, source.Device, old.Device)
 		}
 	}
-	if slices.Sort(read.Devices); len(read.Devices) == 0 {
+	if slices.Sort(read.Devices); len(read.Devices) == 0 || slices.ContainsFunc(c.programs, func(p *program) bool { return p.Store != nil && p.isAdopting() }) {
 		return all, nil
 	}
 	read.Devices = slices.Compact(read.Devices)
@@ -69,9 +82,9 @@ func (s *Service) Following(ctx context.Context, picks []selector.Selector, rena
 				}
 			}
 		}
-		all[i] = retention.Spans{{First: math.MinInt64, Last: math.MaxInt64}}
+		all[i].Following = retention.Spans{{First: math.MinInt64, Last: math.MaxInt64}}
 		for _, final := range finalTimes(kept, every[i], 0) {
-			all[i] = all[i].Without(final.From, final.To-1)
+			all[i].Following = all[i].Following.Without(final.From, final.To-1)
 		}
 	}
 	return all, nil
@@ -82,26 +95,43 @@ func (p *program) ownClaim() claimed {
 	return compileClaim(p.Name, rule.Claim{Store: *p.Store, Scope: scopeOf(&p.Owner)})
 }
 
-// sourcesThatMove returns those of a statistic, and the length of its windows, if a rename makes them the sources of its new name.
-func sourcesThatMove(running []claimed, picks []selector.Selector, renaming series.Renaming, old series.Series) (sources []series.Series, every int64) {
-	next, err := renaming.Apply(old)
+// sourcesThatMove returns those of a statistic, and the length of its windows, if a rename picks them. It reports whether a rule then
+// works it out under its new name.
+func sourcesThatMove(running []claimed, picks []selector.Selector, renaming series.Renaming, old series.Series) (sources []series.Series, every int64, follows bool) {
 	from := slices.IndexFunc(running, func(c claimed) bool { return c.has(old) })
-	to := slices.IndexFunc(running, func(c claimed) bool { return c.has(next) })
-	if err != nil || from < 0 || to < 0 || running[from].Every != running[to].Every || next.Name != old.Name {
-		return nil, 0
+	next, err := renaming.Apply(old)
+	if from < 0 || err != nil {
+		return nil, 0, false
 	}
+	to := slices.IndexFunc(running, func(c claimed) bool { return c.has(next) })
+	follows = to >= 0 && running[from].Every == running[to].Every && next.Name == old.Name
 	for _, f := range running[from].Functions {
 		field, isOf := strings.CutSuffix(old.Name, "_"+f)
+		source := series.Series{Name: field, Device: movedTo(running[from].Measurement, old.Device)}
 		if !isOf {
 			continue
 		}
-		source := series.Series{Name: field, Device: movedTo(running[from].Measurement, old.Device)}
-		moved, err := renaming.Apply(source)
-		if err != nil || moved != (series.Series{Name: field, Device: movedTo(running[to].Measurement, next.Device)}) ||
-			!slices.ContainsFunc(picks, func(sel selector.Selector) bool { return sel.Matches(source) }) {
-			return nil, 0
+		if !slices.ContainsFunc(picks, func(sel selector.Selector) bool { return sel.Matches(source) }) {
+			follows = false
+			continue
 		}
+		moved, err := renaming.Apply(source)
+		follows = follows && err == nil && moved == series.Series{Name: field, Device: movedTo(running[to].Measurement, next.Device)}
 		sources = append(sources, source)
 	}
-	return sources, running[from].Every
+	return sources, running[from].Every, follows
+}
+
+// levelOf returns through how many rules a statistic has come. No rule feeds on its own output.
+func levelOf(running []claimed, statistic series.Series) (level int) {
+	for ; level < len(running); level++ {
+		at := slices.IndexFunc(running, func(c claimed) bool { return c.has(statistic) })
+		if at < 0 {
+			break
+		}
+		c := &running[at]
+		f := slices.IndexFunc(c.Functions, func(f string) bool { return strings.HasSuffix(statistic.Name, "_"+f) })
+		statistic = series.Series{Name: strings.TrimSuffix(statistic.Name, "_"+c.Functions[f]), Device: movedTo(c.Measurement, statistic.Device)}
+	}
+	return level
 }

@@ -51,10 +51,12 @@ type FollowingLookup struct {
 	Series    []NamedSeries     `json:"series"`
 }
 
-// Following answers that. For each series it has the first and last times of the spans in which its points are statistics that a
-// rule works out again under the new name.
+// Following answers that, with an item of each list for each series.
 type Following struct {
+	// Spans has the first and last times of those in which its points are statistics of points that the rename takes along.
 	Spans [][][2]int64 `json:"spans_ns"`
+	// Ahead is not zero for a result that no rule would work out again under the new name. The highest must move first.
+	Ahead []int `json:"ahead"`
 }
 
 // Renames returns the commands of the unfinished ones.

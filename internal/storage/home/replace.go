@@ -90,6 +90,7 @@ func (r *replica) logReplace(ctx context.Context, req *ReplaceRequest, call *era
 		entry.Spans, entry.Seen, entry.Emptied = req.Spans, req.Seen, emptied
 		entry.Recorded, entry.Unchanged = recorded, req.Unchanged && r.keepsLosses()
 		entry.BySender = req.Header.By.IsSender() && !req.Unchanged && r.keepsLosses()
+		entry.Renames = req.Moves && !req.Unchanged && r.keepsLosses()
 		if applied, untried := r.state.Unreplaced(req.Seen); req.Repeat && untried {
 			entry.Seen = applied + 1
 		}

@@ -47,6 +47,8 @@ type Replace struct {
 	Unchanged bool
 	// BySender is Writer.IsSender for its points.
 	BySender bool
+	// Renames says that a rename has copied the points of the spans.
+	Renames bool
 }
 
 // Replaced is a span of one series.

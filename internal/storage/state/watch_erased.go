@@ -22,7 +22,7 @@ func (s *State) noteErased(r *record, first, last int64) {
 
 // noteReplaced leaves out a rule's own replacements. Most of those only correct values, so the rule tells of the others.
 func (s *State) noteReplaced(e *Replace) {
-	if len(s.watches.claims) == 0 || !e.BySender {
+	if len(s.watches.claims) == 0 || !e.BySender && !e.Renames {
 		return
 	}
 	for _, span := range e.Spans {

@@ -51,7 +51,9 @@ type Move struct {
 	value  *point // of a Move that stands for a spared value, if the cluster tells it
 	spared *Move  // in a span to compare, the one that stands for its old series' value
 
-	following retention.Spans // see noteFollowing
+	// See noteFollowing.
+	following retention.Spans
+	ahead     int
 
 	keep int64 // the age at which its points expire, unless the new name would keep them for ever or for less
 	due  bool  // all its points have that age
@@ -100,12 +102,15 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (*Plan, error
 	if err := c.checkSpared(ctx, cluster, moves, spared); err != nil {
 		return nil, err
 	}
+	if err := c.noteFollowing(ctx, moves); err != nil {
+		return nil, err
+	}
 	devices := make(map[*Move]series.Device, len(moves))
 	for _, m := range moves {
 		devices[m] = keyOf(m.From).Device
 	}
-	slices.SortStableFunc(moves, func(a, b *Move) int { // points that expire go first, and so before the results that outlast them
-		return cmp.Or(cmp.Compare(cmp.Or(a.keep, math.MaxInt64), cmp.Or(b.keep, math.MaxInt64)), cmp.Compare(devices[a], devices[b]))
+	slices.SortStableFunc(moves, func(a, b *Move) int { // of the rest, points that expire go first, and so before the results that outlast them
+		return cmp.Or(cmp.Compare(b.ahead, a.ahead), cmp.Compare(cmp.Or(a.keep, math.MaxInt64), cmp.Or(b.keep, math.MaxInt64)), cmp.Compare(devices[a], devices[b]))
 	})
 	return &Plan{Moves: moves, Spared: len(OfPoints(spared)), Field: field}, nil
 }

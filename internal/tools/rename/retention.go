@@ -76,7 +76,7 @@ func (c *Change) Left(ctx context.Context, cluster *client.Client) ([]*Move, err
 		if err == nil {
 			err = c.noteFollowing(ctx, moves)
 		}
-		stays := func(m *Move) bool { return !m.due && (!m.followsAt(m.First) || !m.followsAt(m.Last)) }
+		stays := func(m *Move) bool { return !m.due && m.ahead == 0 && (!m.followsAt(m.First) || !m.followsAt(m.Last)) }
 		if err != nil || len(moves) == 0 || waited >= dueTime || slices.ContainsFunc(moves, stays) {
 			return moves, err
 		}

@@ -13,8 +13,11 @@ import (
 
 // Rules work between the steps, so each name may have a statistic of a part of the same window. That is no conflict where the old one
 // is not final and its points move too. The new name keeps its own, which its rule makes whole.
+//
+// A rule also erases the old name's results once their points have moved. So those that no rule would work out again move ahead of
+// their points. What the rule stores under the old name after that gives way to the copy.
 
-// noteFollowing tells some moves the times at which that is so, as of now.
+// noteFollowing tells some moves whether they go ahead, and the times at which they give way, as of now.
 func (c *Change) noteFollowing(ctx context.Context, moves []*Move) error {
 	if c.Following == nil {
 		return nil
@@ -30,7 +33,9 @@ func (c *Change) noteFollowing(ctx context.Context, moves []*Move) error {
 			return fmt.Errorf("ask which statistics follow their points: %w", err)
 		}
 		for i, m := range some {
-			m.following = nil
+			if m.following, m.ahead = nil, following.Ahead[i]; m.ahead > 0 && c.Fresh && !m.copied { // the new name's are no copies
+				continue
+			}
 			for _, span := range following.Spans[i] {
 				m.following = append(m.following, retention.Span{First: span[0], Last: span[1]})
 			}
