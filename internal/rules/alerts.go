@@ -34,6 +34,7 @@ func (r *round) liveAlerts(ctx context.Context) error {
 	if err := r.recallAlerts(ctx); err != nil {
 		return err
 	}
+	r.followRenames(ctx)
 	devices, err := r.group.State.WatchedDevices(r.Name)
 	if r.devices = len(devices); err != nil {
 		return err
@@ -104,6 +105,8 @@ func (a *alerting) evaluate(ctx context.Context, batch []job) error {
 		f.job, f.failing = j, found.failing[j.device]
 		f.spans = slices.DeleteFunc(found.holding[j.device], func(s rule.Span) bool { return s.To < j.From })
 		switch {
+		case a.resumes(f):
+			f.spans[0].From, f.partial, f.known = was.Since, was.Partial, true
 		case len(f.spans) == 0 || f.spans[0].From >= j.From:
 		case a.Alert.IsSilence() || f.spans[0].From > from:
 			f.known = was.Open && was.Since == f.spans[0].From
@@ -127,7 +130,10 @@ func (a *alerting) evaluate(ctx context.Context, batch []job) error {
 	}
 	var results []result
 	for i := range findings {
-		if res, mayDiffer := a.episodesOf(&findings[i]); mayDiffer {
+		f := &findings[i]
+		if res, mayDiffer := a.episodesOf(f); a.awaitsRename(f, &res) {
+			f.holding = a.was[f.device]
+		} else if mayDiffer {
 			results = append(results, res)
 		}
 	}
@@ -239,6 +245,7 @@ func (a *alerting) episodesOf(f *finding) (res result, mayDiffer bool) {
 	isExplained = isExplained || f.holding.Open && f.holding.Until == 0 && len(f.spans) == 0 // its points have expired
 	if was.Open && was.Until == 0 && was.Since < res.source.From && !isExplained {           // it has ended by no change of points, but of the rule
 		res.points = slices.Insert(res.points, 0, chart.Point{T: f.From})
+		res.isCutOff, res.closings = true, []int64{f.From}
 	}
 	if len(res.points) == 0 && !isRecent && !a.mayBeStored() && res.source.From == f.From {
 		return res, false

@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -185,10 +186,21 @@ func (r *round) episodesBefore(ctx context.Context, results []result, t int64) (
 		}
 	}
 	points, err := r.nearest(ctx, access.Unlimited, probes, chart.Last)
+	if err != nil {
+		return nil, err
+	}
 	before := make(map[series.Series]*chart.Point, len(points))
 	for i, p := range points {
 		before[probes[i].series] = p
 	}
+	var cutOff []series.Series
+	for _, res := range results {
+		if res.isCutOff && before[res.series] == nil {
+			cutOff = append(cutOff, res.series)
+		}
+	}
+	expired, err := r.lastExpired(ctx, cutOff)
+	maps.Copy(before, expired)
 	return before, err
 }
 

@@ -71,6 +71,7 @@ type task struct {
 	live, changes, history lane
 	failed, silences       lane
 	handed                 handed
+	renames                renames
 	readers                readers
 	storedInDoubt          rule.Span // the due time that was last evaluated, which stays due while the group is in doubt
 	lookBack               int64     // if not zero, the longest step of findStarts

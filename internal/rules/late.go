@@ -150,8 +150,8 @@ func (a *alerting) lateHolding(f *finding, unended int64, newest map[series.Seri
 	return rule.Holding{Device: f.device, Since: last.From, Open: true, Partial: n == 0 && f.partial, Until: last.To}, wasDue && unended < last.To
 }
 
-// expiry is what is left of a device whose alert is open, and rests on lost values that no record has kept. That is rare: it may have
-// died while it moved, or its rule may have come to read other fields.
+// expiry is what is left of a device whose alert is open, and rests on lost values that no record has kept. That is rare, as when
+// its rule has come to read other fields.
 type expiry struct{ holdsUntil, firstLeft int64 }
 
 // findExpired notes that for the findings whose alerts may close.
@@ -176,6 +176,16 @@ func (a *alerting) findExpired(ctx context.Context, findings []finding) error {
 		}
 	}
 	return err
+}
+
+// resumes reports whether a finding's first span goes on from such values, as when their device returns and nothing has ended them.
+func (a *alerting) resumes(f *finding) bool {
+	was := a.was[f.device]
+	if a.patient == nil || !was.Open || was.Until != 0 || a.older[f.device] || len(f.spans) == 0 || f.spans[0].From < f.From {
+		return false
+	}
+	until, has := a.unknownUntil(f.device, was.Since)
+	return has && until >= f.spans[0].From && (len(f.failing) == 0 || f.failing[0].From > f.spans[0].From)
 }
 
 // unknownUntil returns up to when such values of a device may hold. It fails unless one is from some time or later.

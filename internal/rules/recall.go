@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -29,7 +30,14 @@ func (r *round) recallAlerts(ctx context.Context) error {
 	for _, h := range r.watch.Holdings {
 		delete(known, h.Device)
 	}
-	r.recalled = map[series.Device]bool{}
+	return r.recall(ctx, checked, known)
+}
+
+// recall is for some devices that the group had at an index. Each has the names of its series that have left the group's index.
+func (r *round) recall(ctx context.Context, checked uint64, known map[series.Device][]string) error {
+	if r.recalled == nil {
+		r.recalled = map[series.Device]bool{}
+	}
 	for devices := range slices.Chunk(slices.Sorted(maps.Keys(known)), batchSeries) {
 		open, err := r.unendedOn(ctx, devices)
 		if err != nil {
@@ -84,37 +92,49 @@ func (r *round) unendedOn(ctx context.Context, devices []series.Device) (open []
 // addExpiredStarts gives the results that have no last point the one that has expired. A later end may have been too old to store, so
 // that only counts where the round can judge the condition.
 func (r *round) addExpiredStarts(ctx context.Context, results []result, lasts []*chart.Point) error {
-	places, devices := map[series.Series]int{}, []series.Device{}
+	var names []series.Series
 	for i, res := range results {
 		isUnknown := false
 		if r.patient != nil {
 			_, isUnknown = r.unknownUntil(res.source.device, math.MinInt64)
 		}
 		if lasts[i] == nil && !isUnknown {
-			places[res.series], devices = i, append(devices, res.series.Device)
+			names = append(names, res.series)
 		}
 	}
-	if slices.Sort(devices); len(devices) == 0 {
-		return nil
+	expired, err := r.lastExpired(ctx, names)
+	for i, res := range results {
+		lasts[i] = cmp.Or(lasts[i], expired[res.series])
 	}
-	own := []string{"{" + series.NameLabel + "=" + series.Quote(r.Name) + "}"}
-	values, err := r.Leaders.ListSpared(ctx, leaders.SparedRequest{Selectors: own, Devices: devices, First: math.MinInt64, Last: math.MaxInt64})
+	return err
+}
+
+// lastExpired returns the spared or recorded values of some series of episodes.
+func (r *round) lastExpired(ctx context.Context, names []series.Series) (map[series.Series]*chart.Point, error) {
+	lasts := map[series.Series]*chart.Point{}
+	if len(names) == 0 {
+		return lasts, nil
+	}
+	pick := leaders.SparedRequest{Selectors: []string{"{" + series.NameLabel + "=" + series.Quote(r.Name) + "}"}, First: math.MinInt64, Last: math.MaxInt64}
+	for _, name := range names {
+		pick.Devices = append(pick.Devices, name.Device)
+	}
+	slices.Sort(pick.Devices)
+	values, err := r.Leaders.ListSpared(ctx, pick)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// A spared value may enter the record meanwhile, so that is read second.
-	records, err := r.Leaders.ReadLost(ctx, nil, leaders.LostRequest{
-		Exact: slices.SortedFunc(maps.Keys(places), series.Compare), First: math.MinInt64, Last: math.MaxInt64,
-	})
+	records, err := r.Leaders.ReadLost(ctx, nil, leaders.LostRequest{Exact: names, First: math.MinInt64, Last: math.MaxInt64})
 	for _, lost := range records {
 		if lost.Value != nil {
 			values = append(values, retention.Spared{Series: lost.Series, Value: *lost.Value})
 		}
 	}
 	for _, v := range values {
-		if i, isAsked := places[v.Series]; isAsked && (lasts[i] == nil || lasts[i].T < v.Value.T) {
-			lasts[i] = &chart.Point{T: v.Value.T, V: v.Value.V}
+		if last := lasts[v.Series]; last == nil || last.T < v.Value.T {
+			lasts[v.Series] = &chart.Point{T: v.Value.T, V: v.Value.V}
 		}
 	}
-	return err
+	return lasts, err
 }

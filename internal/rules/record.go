@@ -25,6 +25,7 @@ type result struct {
 	failing  times       // in which it is false
 	adopts   bool        // see adopt.go
 	compares bool        // it adds no silence that is not stored
+	isCutOff bool        // its first point ends an open alert's episode, if that is still stored or has expired
 	finality
 }
 

@@ -21,5 +21,8 @@ The inference is left for values that nothing has recorded, and goes by each inp
 **What the model found besides.** With `a OR b`, a round over history stored an end where the hold of `a` ran out, although the value of `b` there was lost and had been true. A live device had that too.
 An earlier episode now ends in such a time only where the condition is false.
 
+**On real nodes,** with a retention of 14 s, devices died as they moved, before their new group had their alerts. That group now marks a device that brings spared values, and so records them.
+An alert that waited for late points had once resolved under such a retention. Its log shows the [false end at a spared value](expired_alert_ends_wrongly.md), which made its episode too short. It has not shown since that fix, in `TestAnAlertWaitsForLatePointsUnderAShortRetention` or on real nodes.
+
 **Test.** `TestExpiryEndsNoEpisodeOfADeadDevice` has each case. `TestAlertsAreTheSameWithAndWithoutExpiry` gives pairs of turbines the same seeded points, markers, deletes, restarts, moves and changes of the rule, and lets only one of each expire.
 `TestAChangedAlertEndsNoEpisodeForLackOfALostValue` has the model's find.

@@ -63,9 +63,7 @@ A fresh clone with an empty build cache built in 230 s on two cores that CI shar
 
 ## Leads that are not traced
 
-- A rename or a delete by labels beside an open alert can leave a stray 0 under the old name. A device whose points have all expired keeps its alert under its old name.
 - Undoing the delete of a whole device once lost 13 points of episodes, before [a likely cause](../bugs/restored_spared_value_brings_no_episodes.md) was fixed.
-- With a retention of 30 s and faults, an alert that waited for late points once resolved.
 - After an override, the rule of a token whose revocation was lost runs again.
 - A chart can get `overloaded`, with no ranges, before its gateway has judged paused nodes to be down.
 

@@ -2,8 +2,10 @@ package promises
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +16,9 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
 // twins are pairs of turbines that get the same points. Only those of the even one expire, so the odd one is its model.
@@ -129,7 +133,12 @@ func TestAnAlertOutlastsAChangeToFieldsThatHaveExpired(t *testing.T) {
 		w.keepFromHour(8)
 		r.Sleep(3 * time.Minute)
 		r.applyRules(strings.Replace(hotRule, "a > 5", "a > 5 AND b < 5, hold: 60d", 1))
-		return r.keepsFiring(time.Minute)
+		r.Must(r.keepsFiring(time.Minute))
+		now := r.wall()
+		w.put(0, "a", now, 9)
+		w.put(0, "b", now, 0)
+		r.Must(r.keepsFiring(time.Minute))
+		return r.hasPoints(`hot{turbine="P0"}`, map[int64]float64{modelHour(0): 1})()
 	})
 }
 
@@ -178,6 +187,9 @@ func TestAlertsAreTheSameWithAndWithoutExpiry(t *testing.T) {
 			for _, from := range []int{8, 22} {
 				w.agree()
 				w = w.alerting()
+				if rand.IntN(2) == 0 { // so they may die on their way
+					r.sendAllTo(cluster.GroupID(rand.IntN(size.groups)))
+				}
 				w.keepFromHour(from - 1)
 				r.Must(r.keepsFiring(r.World.Between(0, 2*time.Minute)))
 				for range 4 {
@@ -230,6 +242,40 @@ func TestAnAlertWaitsForLatePointsUnderAShortRetention(t *testing.T) {
 		if w.agree(); len(r.firing()) != 2*len(w.pairs) {
 			return fmt.Errorf("only %q are firing", r.firing())
 		}
+		return nil
+	})
+}
+
+// The last step of a rename takes the turbine's lost points. Its episodes follow while the command goes on.
+func TestARenameLeavesNoEndOfAnEpisodeUnderTheOldName(t *testing.T) {
+	t.Parallel()
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
+		record := func(ended bool) {
+			r.surely(func(ctx context.Context, n *node.Node) error {
+				_, err := n.ChangeRename(ctx, admin.RenameChange{Command: "rename", Ended: ended, SendsLost: true})
+				return err
+			})
+		}
+		start := map[int64]float64{modelHour(0): 1}
+		r.put("a", 0, modelHour(0), time.Hour, 9, 9)
+		r.applyRules(hotRule)
+		r.settlesAt("hot", start)
+		r.keepFromHour(8)
+		r.Sleep(3 * time.Minute)
+		record(false)
+		baton, _ := r.takeBaton(r.Any())
+		r.surely(func(ctx context.Context, n *node.Node) error {
+			pick := leaders.SparedRequest{Selectors: []string{"a"}, First: math.MinInt64, Last: math.MaxInt64}
+			_, err := n.Leaders.MoveSpared(ctx, baton, pick, series.Renaming{Labels: map[string]string{"turbine": "P1"}})
+			return err
+		})
+		r.Sleep(8 * time.Second)
+		r.Must(r.hasPoints("hot", start)())
+		r.keepBaton(r.Any(), baton, false)
+		r.deleteAll(chart.Deletion{Selectors: []string{`hot{turbine="P0"}`}})
+		record(true)
+		r.Await(time.Minute, r.isFiring("hot P1"))
+		r.settlesAt(`hot{turbine="P0"}`, nil)
 		return nil
 	})
 }

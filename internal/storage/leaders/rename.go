@@ -212,7 +212,9 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 		clearing.Within = &retention.Span{First: pick.First, Last: pick.Last}
 	}
 	moved := 0 // without stale markers
+	hasValue := map[series.Series]bool{}
 	for _, v := range values {
+		hasValue[v.Series] = true
 		to, err := rename(v.Series, renaming)
 		if err != nil {
 			return 0, err
@@ -229,7 +231,12 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 	if err != nil {
 		return 0, err
 	}
+	// Once all points have moved, those that were lost and left no value follow. An alert may rest on them.
+	rest := state.Bestow{Mirror: true, Within: &retention.Span{First: pick.First, Last: pick.Last}}
 	for _, lost := range slices.DeleteFunc(records, func(l retention.Lost) bool { return keepsName(l.Series, renaming) }) {
+		if len(pick.Devices) == 0 && len(lost.Undeleted) > 0 && !hasValue[lost.Series] {
+			rest.Values = append(rest.Values, retention.Spared{Series: lost.Series})
+		}
 		if lost.Series, err = rename(lost.Series, renaming); err != nil {
 			return 0, err
 		}
@@ -247,7 +254,10 @@ func (c *Client) MoveSpared(ctx context.Context, baton uint64, pick SparedReques
 	if err := c.Bestow(ctx, copies, cut); err != nil {
 		return 0, err
 	}
-	return moved, c.Bestow(ctx, clearing, cut)
+	if err := c.Bestow(ctx, clearing, cut); err != nil {
+		return 0, err
+	}
+	return moved, c.Bestow(ctx, rest, cut)
 }
 
 func keepsName(from series.Series, renaming series.Renaming) bool {

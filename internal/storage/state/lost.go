@@ -261,6 +261,7 @@ func (s *State) bestowLosses(e *Bestow) {
 			s.losses.unnamed = s.losses.unnamed.with(given, e.Mirror)
 			continue
 		}
+		s.markRenamed(given, e)
 		r, own, next := s.givenLoss(given, e)
 		if s.asksCheck(r, given, e) {
 			s.checkSent(r, given.Sent)

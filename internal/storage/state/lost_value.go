@@ -20,7 +20,7 @@ func (s *State) alertRestsOn(r *record) bool {
 	key := r.device.key
 	return isOfEpisodes(r) || slices.ContainsFunc(s.watches.all, func(w *watch) bool {
 		_, holds := w.holdings[key]
-		mayHold := holds || !w.recalled || w.fresh[key] != nil || w.taken[key] != nil
+		mayHold := holds || !w.recalled || w.earliestMark(key) < math.MaxInt64
 		return mayHold && w.spec.IsCurrent() && w.spec.Every == 0 && !w.spec.Silence && w.reads(r)
 	})
 }
@@ -43,6 +43,26 @@ func (s *State) recordValue(r *record) (ok bool) {
 		s.setLost(r, lost)
 	}
 	return true
+}
+
+// markArrival has an alert look at a device that a move has brought, which may be dead before its giver hands the alert over.
+func (s *State) markArrival(w *watch, d *device) {
+	if w.spec.IsCurrent() && w.spec.Every == 0 && !w.spec.Silence && slices.ContainsFunc(d.series, s.maySpare) {
+		w.backlog.Add(d.key, rule.Including(w.horizon-1, w.horizon-1))
+	}
+}
+
+// markRenamed has alerts look at a device to which a rename brings lost points. Their series enters the index, so that a delete finds it.
+func (s *State) markRenamed(given retention.Lost, e *Bestow) {
+	last, has := given.Undeleted.End()
+	if !has || e.Mirror || e.Awaited == 0 || e.By != (Writer{}) {
+		return
+	}
+	for _, w := range s.watches.all {
+		if name := given.Series; w.spec.IsCurrent() && w.spec.Every == 0 && last < w.horizon && w.readsName(name.Name, name.Device) {
+			w.fresh.Add(s.define(name).device.key, rule.Including(last, last))
+		}
+	}
 }
 
 // lostByName returns the present record of a series, which may have left the index.

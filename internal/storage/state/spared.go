@@ -382,6 +382,8 @@ func (e *Bestow) changes(s *State, given []retention.Spared) bool {
 	switch {
 	case r == nil:
 		return value.Has || s.erasesForgotten(given[0].Series, e)
+	case e.Mirror && e.Within != nil && s.keepsLosses() && s.lostNow(r).Undeleted.Meets(e.Within.First, e.Within.Last):
+		return true
 	case e.Mirror:
 		return e.Clock != 0 || !valuesIn(given).Equal(s.logged(r)) || s.mayStoreExpired(r, s.purgeFrom(r))
 	}

@@ -85,6 +85,16 @@ func (s *State) LastLost(name string, key series.Device) (last int64, ok bool) {
 	return last, ok
 }
 
+// HasLostFrom reports whether the record of a series that a rule reads on a device has an undeleted point from some time on.
+func (s *State) HasLostFrom(name string, key series.Device, t int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	w, d := s.watches.named(name), s.index.devices[key]
+	return w != nil && d != nil && !s.losses.byID.empty() && slices.ContainsFunc(d.series, func(r *record) bool {
+		return s.lostNow(r).Undeleted.Meets(t, math.MaxInt64) && !series.IsStale(r.name) && w.reads(r)
+	})
+}
+
 // IntactFrom returns for each of some devices a time from which it has lost no point that a rule reads, even in series that
 // have left the index.
 func (s *State) IntactFrom(name string, devices []series.Device) map[series.Device]int64 {

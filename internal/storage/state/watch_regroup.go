@@ -52,6 +52,7 @@ func (s *State) transferWatches(t *Transit, after cluster.Homes) {
 			case w.round == 0 || wasOwn == isOwn || !w.readsFrom(d):
 			case isOwn:
 				s.addHistory(w, d, w.horizon)
+				s.markArrival(w, d)
 			default:
 				w.giveSilences(d.key)
 				s.give(w, d)
