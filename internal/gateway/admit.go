@@ -88,10 +88,24 @@ func (q *query) admit(ctx context.Context) error {
 		q.cost.Bytes = q.drawnBytes()
 	}
 	if err := q.enter(ctx, q.asking()); err != nil {
-		return err
+		return q.unlessControlIsLost(ctx, err)
 	}
 	defer q.permit.Moves()
 	return q.openSnapshot(ctx)
+}
+
+// unlessControlIsLost holds back a refusal for overload while the queries before this one have long waited for a cut. Only
+// the control group's answer tells a queue from an outage, before pings have. Where messages are late, a flood would wait with it.
+func (q *query) unlessControlIsLost(ctx context.Context, refusal error) error {
+	waited := q.gw.rt.Now() - time.Duration(q.gw.cutlessAt.Load())
+	if !cluster.Is(refusal, cluster.Overloaded) || q.gw.readingCut.Load() == 0 || waited < min(q.timeout()/tuning.WaitShare/2, tuning.StuckAfter) {
+		return refusal
+	}
+	if peers := q.gw.peers; peers.Starved() || peers.Lag() > tuning.PingPatience {
+		return refusal
+	}
+	_, _, err := q.readCut(ctx)
+	return cmp.Or(err, refusal)
 }
 
 func (q *query) enter(ctx context.Context, req limiter.Request) (err error) {

@@ -87,6 +87,7 @@ type Gateway struct {
 	rounds              [admission.Classes]atomic.Int64 // of the latest query of each class
 
 	readingCut atomic.Int64 // queries
+	cutlessAt  atomic.Int64 // the time since which those have got no cut
 	scoutings  atomic.Int64 // since it last fetched lists of its own
 }
 

@@ -174,7 +174,9 @@ func (s snapshot) isTaken(cut cluster.Cut, t *cluster.Topology) bool {
 
 // readCut returns the latest cut, and a topology that has its generation, metadata and version, and says how far a full restore had come by then.
 func (q *query) readCut(ctx context.Context) (cluster.Cut, *cluster.Topology, error) {
-	q.gw.readingCut.Add(1)
+	if q.gw.readingCut.Add(1) == 1 {
+		q.gw.cutlessAt.Store(int64(q.gw.rt.Now()))
+	}
 	defer q.gw.readingCut.Add(-1)
 	for control := q.gw.cfg.Control; ; {
 		before := control.Topology()
@@ -182,6 +184,7 @@ func (q *query) readCut(ctx context.Context) (cluster.Cut, *cluster.Topology, er
 		if err != nil {
 			return nil, nil, unavailable("no snapshot could be read from the control group: "+err.Error(), q.wholeScope())
 		}
+		q.gw.cutlessAt.Store(int64(q.gw.rt.Now()))
 		if after := control.Topology(); after.ReadsAs(before) && after.InUse() == before.InUse() {
 			return cut, before, nil
 		}

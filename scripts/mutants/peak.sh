@@ -23,4 +23,4 @@ mutant leaver-marks-overload admission/limiter/limiter.go ' || !p.expired(now)' 
 mutant long-queries-take-turns admission/gate/gate.go 'f.isLong() && !jammed' 'jammed && false' ./internal/admission -run LongQueriesEnd
 mutant never-jammed admission/gate/gate.go 'f.isLong() && !jammed' 'f.isLong() && (jammed || true)' ./internal/admission -run AHugeQuery
 mutant no-head-start gateway/admit.go 'return tuning.HeadStart' 'return 0' ./internal/gateway -run AnotherClientsLongOnes
-mutant dead-control-is-debt gateway/admit.go ' || gw.lacksControl()' '' ./internal/sim/overload -run ChartsThatWaitForADeadControl
+mutant paused-control-is-debt gateway/admit.go 'q.unlessControlIsLost(ctx, err)' 'err' ./internal/sim/overload -run ChartsThatWaitForAJustPaused

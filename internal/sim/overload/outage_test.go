@@ -120,6 +120,40 @@ func TestChartsThatWaitForADeadControlGroupAreNoOverload(t *testing.T) {
 	})
 }
 
+// burstAtPausedControl sends charts before any ping has told their gateway of the pause. Each must name its ranges.
+func (r *rig) burstAtPausedControl() error {
+	paused := r.topology.Control.Replicas[:len(r.topology.Control.Replicas)/2+1]
+	r.gateways = slices.DeleteFunc(slices.Clone(r.gateways), func(m *sim.Machine) bool { return slices.Contains(paused, m.ID) })[:1]
+	r.send(10*time.Second, 2, r.dashboard)
+	for _, id := range paused {
+		r.Machines[id-1].Process.Pause()
+	}
+	return r.send(time.Second/2, 1000, func() request {
+		req := r.dashboard()
+		req.body = strings.Replace(req.body, "{", `{"timeout":"1s",`, 1)
+		return req
+	}).wantNone("name no ranges", func(o outcome) bool { return !strings.Contains(o.text, `"unreachable"`) })
+}
+
+func TestChartsThatWaitForAJustPausedControlGroupNameTheirRanges(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			r.loadHistory()
+			r.Must(r.burstAtPausedControl())
+		})
+	})
+}
+
+func TestChartsNameTheirRangesAlsoWhereMessagesAreLate(t *testing.T) {
+	t.Parallel()
+	expectBug(t, "dead_control_passes_for_overload", `\d+ of \d+ name no ranges, .* the first: 503 \{"code":"overloaded".*`, nodes, 12, func(r *rig) error {
+		r.loadHistory()
+		r.Network.MinDelay, r.Network.MaxDelay = 30*time.Millisecond, 60*time.Millisecond
+		return r.burstAtPausedControl()
+	})
+}
+
 // A wedged leader answers pings, and keeps its leads for two seconds. The writes that wait for it could fill every door.
 func TestAWedgedLeaderGetsNoWriteRefused(t *testing.T) {
 	t.Parallel()
