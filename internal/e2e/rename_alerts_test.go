@@ -62,7 +62,9 @@ func TestAlertsWhosePointsHaveExpiredFollowARenameAndADelete(t *testing.T) {
 	s.shardline("rule", "apply", s.save("rules.yaml", rules))
 	s.awaitText(state, openOn("T1", "T2", "T3"))
 	s.shardline("admin", "retention", "--match", `{_measurement="m"}`, "--keep", "50h", "--yes")
-	s.awaitText(func() string { return s.answerTo("/api/v1/states", `{"series": ["x{turbine!=\"T2\"}"], "start": "now-200h", "end": "now"}`) }, `"series":[]`)
+	s.awaitText(func() string {
+		return s.answerTo("/api/v1/states", `{"series": ["x{turbine!=\"T2\"}"], "start": "now-200h", "end": "now"}`)
+	}, `"series":[]`)
 
 	s.shardline("admin", "rename", `{turbine="T1"}`, "--label", "turbine=N1", "--yes")
 	s.shardline("admin", "rename", `{turbine="T2"}`, "--label", "turbine=N2", "--yes")
