@@ -16,4 +16,13 @@ A shorter limit for all was not tried. Slow work would then [pass leads round](b
 
 **Test.** `TestAWedgedLeaderTakesUnderHalfOfAWritesTime`, whose write took 2.2 s before. The simulation cannot wedge Raft itself, so only the history check's `raft-deadlock` covers that half.
 
+**Afterwards.** The slowest write of the history check, with five nodes on two cores, in two runs of each program in turn:
+
+| Fault | Before | After |
+|---|---|---|
+| `deadlock-and-stop` | 1.1 and 2.9 s | 1.6 and 1.3 s |
+| `raft-deadlock` | 2.7 and 2.8 s | 1.6 and 1.4 s |
+
+With a compiler on those two cores as well, requests still failed, also while a node only joined. No node handed over its leads as stalled unless it was deadlocked.
+
 **Cost.** A node with idle cores loses its leads for a while if one replica, and no other node's, stands still for 1 to 2 s.
