@@ -87,7 +87,7 @@ func (a *attempt) run(ctx context.Context) error {
 		c.FirstGroups = homes.First
 	}
 	c.Placement, c.Expiring = t.Homes().Placed, len(t.Suspended) == 0 && t.FormerReading() == 0
-	c.Metadata = archive.MetadataOf(t)
+	c.Metadata, c.SuspendedGrants = archive.MetadataOf(t), t.SuspendedGrants
 	for _, rule := range retention.Resumed(t.Suspended, t.Retention) {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}

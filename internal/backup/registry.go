@@ -45,6 +45,7 @@ func (a *action) planRegistry(ctx context.Context, c *archive.Backup) (puts []*r
 			if items, err = a.withoutRevoked(ctx, items); err != nil {
 				return nil, err
 			}
+			a.bringsSuspended = registry.HasSuspended(items, c.SuspendedGrants)
 		}
 		var changes []registry.Change
 		if registry.Space(space) != registry.Rules {
@@ -173,6 +174,14 @@ func (s *Service) checkRoom(ctx context.Context, puts []*registry.Put) (err erro
 }
 
 func (a *action) restoreRegistry(ctx context.Context, puts []*registry.Put) error {
+	if !a.bringsSuspended {
+		return a.putRegistry(ctx, puts)
+	}
+	a.note("Named tokens and groups are suspended, as they were in the backup. Check `shardline token list`, and run `shardline token resume`.")
+	return a.putSuspended(ctx, func() error { return a.putRegistry(ctx, puts) })
+}
+
+func (a *action) putRegistry(ctx context.Context, puts []*registry.Put) error {
 	for _, put := range puts {
 		err := a.persistBriefly(ctx, func(ctx context.Context) error {
 			out, err := a.Leaders.Put(ctx, put)

@@ -223,6 +223,8 @@ type action struct {
 	report  func(backups.Progress)
 	seeding bool // it is the first restore of a standby
 	changed bool // it may have changed the cluster or the store
+	// bringsSuspended says that it restores grants of which some were suspended.
+	bringsSuspended bool
 
 	mu       locks.Mutex[action]
 	progress backups.Progress

@@ -42,7 +42,7 @@ func (f *follower) settle(ctx context.Context, a *action, b *archive.Backup, tok
 	}
 	err := f.mirrorIDs(limited, sb, extras, damage == nil)
 	if first := extras[registry.Group]; err == nil && first != nil {
-		err = f.mirrorRegistry(limited, b.ID, first.image.Registry, tokens)
+		err = f.followRegistry(limited, b, first.image.Registry, tokens)
 	}
 	if err := cmp.Or(err, damage); err != nil {
 		return err
@@ -119,6 +119,18 @@ func (f *follower) mirrorIDs(ctx context.Context, sb *cluster.Standby, extras []
 		f.extras = nil
 	}
 	return err
+}
+
+// followRegistry is mirrorRegistry, and has a backup's tokens suspended for as long as they are at its source.
+func (f *follower) followRegistry(ctx context.Context, b *archive.Backup, tables [][]registry.Item, tokens bool) error {
+	mirror := func() error { return f.mirrorRegistry(ctx, b.ID, tables, tokens) }
+	if tokens && len(tables) > int(registry.Grants) && registry.HasSuspended(tables[registry.Grants], b.SuspendedGrants) {
+		return f.putSuspended(ctx, mirror)
+	}
+	if err := mirror(); err != nil || !tokens {
+		return err
+	}
+	return f.followResumption(ctx, b.ID)
 }
 
 func (f *follower) mirrorRegistry(ctx context.Context, backup string, tables [][]registry.Item, tokens bool) error {

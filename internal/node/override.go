@@ -38,25 +38,23 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		return nil, err
 	}
 	result := &admin.Overridden{Groups: append([]string{}, reply.Names...), RetentionSuspended: len(n.Control.Topology().Suspended) > 0}
-	result.TokensSuspended = n.hasSuspendedGrants(ctx)
+	suspended, doubt := n.hasSuspendedGrants(ctx)
+	result.TokensSuspended = suspended || doubt != nil
 	if reply.Stayed {
 		result.Stayed = req.Lost
 	}
 	return result, nil
 }
 
-// hasSuspendedGrants says yes if it cannot tell.
-func (n *Node) hasSuspendedGrants(ctx context.Context) bool {
+func (n *Node) hasSuspendedGrants(ctx context.Context) (bool, error) {
 	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, standingLimit)
 	defer cancel()
 	upTo := n.Control.Topology().SuspendedGrants
 	if upTo == 0 {
-		return false
+		return false, nil
 	}
 	grants, err := n.Leaders.ReadTable(ctx, registry.Grants)
-	return err != nil || slices.ContainsFunc(grants.Items(), func(it registry.Item) bool {
-		return len(it.Value) > 0 && !it.IsRevocation() && it.Version <= upTo
-	})
+	return err == nil && registry.HasSuspended(grants.Items(), upTo), err
 }
 
 // overseer returns the first member that is not named and can run an override.

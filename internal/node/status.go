@@ -88,6 +88,9 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 	s := report(t, n.hear(ctx, t, silences), n.survey(ctx, t, true))
 	n.addTroublesOfDead(ctx, t, s)
 	s.Problems = append(s.Problems, n.Rules.Problems(ctx)...)
+	if suspended, _ := n.hasSuspendedGrants(ctx); suspended { // a failure shows in the survey
+		s.Problems = append(s.Problems, "named tokens and groups are suspended: check `shardline token list`, and run `shardline token resume`")
+	}
 	if why := n.unplaced(ctx, t); why != "" {
 		s.Problems = append(s.Problems, why)
 	}

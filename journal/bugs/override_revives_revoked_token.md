@@ -27,7 +27,10 @@ suspends the grants that it finds, until `token resume`. They get 503, so sender
 **Cost of those.** Alerts that were applied with a named token, an admin's too, do not open until the operator resumes it. A lone node that goes on without the end of the registry's log suspends its tokens too.
 A page has one more byte, and the first scans after a reign take a cover and a second cut.
 
+**Backups and status,** found by another tester. `status` did not report a suspension, and a backup made during one brought the tokens back in force. A backup now records it. A restore with `--tokens` then suspends all grants, before it stores any,
+and so does a standby with `--tokens`, until it shows a backup with none suspended. Leaving those tokens out of the backup would have given their senders 401 after a promotion. Rules that come without their tokens still go on, as after any such restore.
+
 **Seen on the way.** In one of 121 seeds, a lost node that woke still led the old membership, met the heir's cut, and stood aside with its data, as a replica with another history does. So the test does not ask the cluster to settle.
 
-**Tests.** `TestARevokedTokenStaysRevokedAfterAnOverride`, `TestTheRulesOfSuspendedTokensWaitWithTheirPoints`, `TestARevokedTokenStaysOutWhenAnOverrideIsCutShort`, `TestAReignHidesNoOverrideThatWasCutShort`, `TestARuleThatHasRunAgainGetsAnotherWeek`,
+**Tests.** `TestARevokedTokenStaysRevokedAfterAnOverride`, `TestTheRulesOfSuspendedTokensWaitWithTheirPoints`, `TestARevokedTokenStaysOutWhenAnOverrideIsCutShort`, `TestAReignHidesNoOverrideThatWasCutShort`, `TestARuleThatHasRunAgainGetsAnotherWeek`, `TestABackupKeepsTokensSuspended`,
 `TestASuspendedTokenAndItsTicketAllowNothingUntilTheyAreResumed` and `TestASuspendedGroupGivesNoScope`, with the mutants in `suspended-grants.sh`.

@@ -12,3 +12,4 @@ mutant grants-scan storage/home/registry.go 'cluster.Leapt(scan.Index, applied)'
 mutant grants-rules rules/catalog.go 'p.err == nil && accounts' 'false && accounts' "${rules_wait[@]}"
 mutant grants-no-lapse rules/failures.go '!errors.Is(err, errSuspended)' 'true' "${rules_wait[@]}"
 mutant grants-another-week rules/failures.go '!stopped && wasStopped(p)' 'false' ./internal/sim/promises -run HasRunAgainGetsAnotherWeek
+mutant grants-backup backup/create.go 'archive.MetadataOf(t), t.SuspendedGrants' 'archive.MetadataOf(t), 0' ./internal/sim/promises -run ABackupKeepsTokensSuspended

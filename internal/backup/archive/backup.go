@@ -44,6 +44,8 @@ type Backup struct {
 	FirstGroups int `json:"first_groups,omitempty"`
 	// Placement says which group has each device, unless they go by hash.
 	Placement *cluster.Placement `json:"placement,omitempty"`
+	// SuspendedGrants is as in cluster.Topology, and goes by the versions in the registry's image.
+	SuspendedGrants uint64 `json:"suspended_grants,omitempty,string"`
 	// Line tells a cluster's backups from those of a copy of it.
 	Line uint32 `json:"line,omitempty"`
 	// Remembered says that a cluster of release 0.5.0 has the ID among its OwnBackups.

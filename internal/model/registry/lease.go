@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -24,4 +25,9 @@ func SuspendGrants(t *cluster.Topology, cut cluster.Cut) {
 	if t.Has(cluster.Version8) && len(cut) > int(Group) {
 		t.SuspendedGrants = max(t.SuspendedGrants, cut[Group])
 	}
+}
+
+// HasSuspended reports whether any of the items of Grants is suspended, when that is so up to a version.
+func HasSuspended(grants []Item, upTo uint64) bool {
+	return upTo != 0 && slices.ContainsFunc(grants, func(it Item) bool { return len(it.Value) > 0 && !it.IsRevocation() && it.Version <= upTo })
 }

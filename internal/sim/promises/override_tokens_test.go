@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/accounts"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/access"
+	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/registry"
 	"github.com/shardline/shardline/internal/model/rule"
@@ -255,5 +257,71 @@ func TestAReignHidesNoOverrideThatWasCutShort(t *testing.T) {
 			return nil
 		})
 		r.requireSuspension()
+	})
+}
+
+func (r *tokenRig) requireSuspended(name string, want bool) {
+	_, err := r.admit(r.heir, name)
+	if want != (err != nil && strings.Contains(err.Error(), "token resume")) || !want && err != nil {
+		r.World.Failf("the token %s gets %v", name, err)
+	}
+	problems := r.problems(r.heir)
+	if want != slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, "token resume") }) {
+		r.World.Failf("the problems are %q", problems)
+	}
+}
+
+func TestABackupKeepsTokensSuspended(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		var past storeHistory
+		tokens := map[string]string{}
+		made := simulateShape(seed, oneNodeOfTwoGroups, func(r *rig) {
+			source := &tokenRig{rig: r, heir: r.Any(), tokens: tokens}
+			r.put("a", 0, r.wall(), 0, 1)
+			source.create("contractor")
+			source.create("gateway")
+			r.surely(func(ctx context.Context, n *node.Node) error {
+				return n.Control.Edit(ctx, func(t *cluster.Topology) error { registry.SuspendGrants(t, n.Control.KnownCut()); return nil })
+			})
+			past.backUp(r, false)
+			source.revoke(source.heir, "contractor")
+			source.resume()
+			past.backUp(r, false)
+		})
+		if made.Err != nil {
+			return made
+		}
+		return simulate(seed+1<<20, []int{3}, func(r *rig) {
+			site := &tokenRig{rig: r, heir: r.Any(), tokens: tokens}
+			isSettled := func(id string) func() error {
+				return func() error {
+					if sb := r.topology().Standby; sb == nil || sb.Shown.Backup != id || !sb.Settled {
+						return errors.New("the standby has yet to settle")
+					}
+					return nil
+				}
+			}
+			r.Sleep(time.Minute)
+			if r.putStore(past[0].files); seed%2 == 0 {
+				_, err := r.act(backups.Request{Action: backups.Restore, Tokens: true}, recoveryLimit, ignoreProgress)
+				r.Must(err)
+				site.requireSuspended("contractor", true)
+				site.create("new")
+				_, err = site.admit(site.heir, "new")
+				r.Must(err)
+				site.resume()
+			} else {
+				(&secondSite{rig: r}).order(admin.StandbyChange{From: backupPlace.URL, Tokens: true})
+				r.Await(recoveryLimit, isSettled(past[0].made.ID))
+				site.requireSuspended("contractor", true)
+				r.putStore(past[1].files)
+				r.Await(recoveryLimit, isSettled(past[1].made.ID))
+				if _, err := site.admit(site.heir, "contractor"); !errors.Is(err, accounts.ErrUnknown) {
+					r.World.Failf("the revoked token gets %v", err)
+				}
+			}
+			site.requireSuspended("gateway", false)
+		})
 	})
 }
