@@ -67,6 +67,19 @@ A fresh clone with an empty build cache built in 230 s on two cores that CI shar
 - After an override, the rule of a token whose revocation was lost runs again.
 - A chart can get `overloaded`, with no ranges, before its gateway has judged paused nodes to be down.
 
+## Six older scripts, at `dc09ca6f`
+
+They fail as they are written, for the [known reasons](closing-checks-0.6.1.md). Those that assume an old design were adapted again.
+
+| Script | Adapted | Result |
+|---|---|---|
+| `short_windows_at_clock_change` | To the manual's two rules | All 22 cases passed |
+| `unavailable_omits_ranges` | It asks for the voters, and takes any readable stretch | The export named all 7 ranges, and the chart both neighbours |
+| `override_keeps_old_cut` | It loses three of five voters | Three pauses came during the override, which failed, and queries got 503. With a later pause or none, all 20 points were there |
+| `override_restarts_healthy_group` | It harms no control voter, and wakes its node up to 3 s early | None of four tries lost a point |
+| `whole_series_uneven_domains` | No | **Failed**, as the README says: a domain's only node had all 29 slices |
+| `known_k4_upgrade_expires` | No. It rolls from 0.3.0, which must be stopped as a whole | **Not run.** `TestAnUpgradeWithAllNodesStoppedExpiresNothing` passed |
+
 ## Full runs of CI
 
 | Commit | Result |
