@@ -24,9 +24,9 @@ function lastTime(line: Line, range: Range): bigint | undefined {
   return t[upTo({ t }, range.end - 1n) - 1];
 }
 
-/** Words the devices for which a formula is not drawn, and has had no point that describeAbsent could tell of. */
-export function describeLeftOut({ all, truncated }: Devices, known: Line[], drawn: Series[], range: Range): string {
-  const told = new Set([...drawn, ...known.filter((line) => lastTime(line, range) !== undefined)].map(deviceKey));
+/** Words the devices at which a formula has no value, and has had no point that describeAbsent could tell of. */
+export function describeLeftOut({ all, truncated }: Devices, known: Line[], valued: Series[], range: Range): string {
+  const told = new Set([...valued, ...known.filter((line) => lastTime(line, range) !== undefined)].map(deviceKey));
   // A selector of labels also picks masts and statistics, which must not crowd out the one turbine.
   const whole = new Map<string, number>();
   for (const one of all.values()) whole.set(measurementOf(one), (whole.get(measurementOf(one)) ?? 0) + 1);

@@ -52,8 +52,10 @@ export class HoldNotes {
   }
 }
 
-function describeDoubt({ dropped, total }: Doubt, what: string, holds: Hold[]): string {
-  const share = `${dropped.toLocaleString("en")} of ${total.toLocaleString("en")} ${what}`;
+function describeDoubt({ points }: Doubt, what: string, holds: Hold[]): string {
+  const share = points
+    ? `${points.dropped.toLocaleString("en")} of ${points.total.toLocaleString("en")} ${what}`
+    : "the time between points";
   return `This leaves out ${share}, as nobody has said how long the values of ${namesOf(holds)} hold.`;
 }
 

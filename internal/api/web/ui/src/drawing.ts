@@ -8,7 +8,7 @@ import { type Line, type Points, type Series, selectorOf } from "./series";
 import type { Surroundings } from "./surroundings";
 import type { View } from "./view";
 
-export function linesToDraw(answer: Answer, view: View, { edges, paces, holdsOn, levels }: Surroundings) {
+export function linesToDraw(answer: Answer, view: View, { edges, paces, holdsOn, levels, lineHolds }: Surroundings) {
   const range = answer.asked;
   const charted = new Set(answer.lines.map(selectorOf));
   const others = [...(levels ?? [])].filter(([key]) => !charted.has(key));
@@ -19,9 +19,12 @@ export function linesToDraw(answer: Answer, view: View, { edges, paces, holdsOn,
     if (held) {
       const trace = traceOf(withPoints(line, edges.get(key)));
       const { t, v, breaks } = clipped(trace, range);
-      return { t, v, breaks, held: courseOf(trace, held.levels, range, own.rawPoints > own.t.length) };
+      return { t, v, breaks, held: courseOf(trace, held, range, own.rawPoints > own.t.length) };
     }
-    const stopsAfter = ({ t }: Points, i: number) => holdsOn !== undefined && !holdsOn(key, t[i]!, t[i + 1]!);
+    const hold = lineHolds?.get(key);
+    const limit = hold?.given ?? hold?.stored;
+    const stopsAfter = ({ t }: Points, i: number) =>
+      holdsOn ? !holdsOn(key, t[i]!, t[i + 1]!) : typeof limit === "bigint" && t[i + 1]! - t[i]! > limit;
     const outages = view.gaps === "auto" ? outagesOf(line, own, paces?.get(key)) : undefined;
     const breaking = outages?.map((isOut, i) => isOut || stopsAfter(line.gaps, 2 * i));
     const trace = traceOf(withPoints(line, edges.get(key)), breaking);

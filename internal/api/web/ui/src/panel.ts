@@ -106,6 +106,9 @@ export class Panel {
   /** What it says of the text that it leaves out, once that has been looked up for this view. */
   private unshownText?: string;
   private devices?: { listed: Devices; askedAt: number };
+  private isInDoubt = false;
+  /** Beside those that are drawn, the devices at which its formula may have a value. It is unset if any may. */
+  private valued?: Series[];
   private zone = "UTC";
 
   constructor(
@@ -209,7 +212,8 @@ export class Panel {
 
   show(answer: Answer, view: View, around: Surroundings): void {
     this.held = answer;
-    const { bins, doubt } = answer;
+    const { bins, doubt = around.levelDoubt } = answer;
+    [this.isInDoubt, this.valued] = [doubt !== undefined, bins ? (doubt ? undefined : []) : around.valued];
     const holds = [...(answer.holds ?? []), ...(around.timelineHolds ?? []), ...(around.levelHolds ?? [])];
     const { range, lines, traces } = bins ? curvesToDraw(answer) : linesToDraw(answer, view, around);
     if (this.root.dataset.state !== "refreshing") this.cost.textContent = this.absent.textContent = "";
@@ -238,7 +242,9 @@ export class Panel {
       if (signal.aborted) return;
       this.legend.setFigures(figures);
       this.showCost(answer, figures, view);
-      const leftOut = devices && !(mistake && isBare) ? describeLeftOut(devices, known, this.lines, answer.asked) : "";
+      const valued = this.valued && [...this.lines, ...this.valued];
+      const leftOut =
+        devices && valued && !(mistake && isBare) ? describeLeftOut(devices, known, valued, answer.asked) : "";
       this.absent.textContent = `${describeAbsent(known, this.lines, answer.asked, view.tz)} ${leftOut}`.trim();
       const unknown = this.doubted.filter((_, i) => listings[i]!.series.length === 0);
       const text = unknown.length > 0 ? `No series matches ${unknown.join(" or ")}. Check the spelling.` : "";
@@ -340,7 +346,7 @@ export class Panel {
     const statesOnly = this.lines.length === 0 && !this.options.states && !this.timelines.root.hidden;
     this.root.classList.toggle("states-only", statesOnly);
     if (this.shown.length > 0 || statesOnly) this.message.replaceChildren();
-    else if (this.held?.doubt) this.message.replaceChildren(element("p", {}, "Nothing can be drawn without a hold."));
+    else if (this.isInDoubt) this.message.replaceChildren(element("p", {}, "Nothing can be drawn without a hold."));
     else this.message.replaceChildren(element("p", {}, "No points in this range."), fit);
   }
 

@@ -1,6 +1,6 @@
 // Where a formula's value stops holding, as its condition turns false or an input is out. Only the node can tell.
 import { type Answer, fetchTable } from "./api";
-import { requested } from "./holds";
+import { formulasWith } from "./coverage";
 import { selectorOf, upTo } from "./series";
 import { clamp } from "./time";
 
@@ -10,18 +10,11 @@ const SHORTEST = 4000n;
 /** Whether a line's value holds all the way from one of its points to a later one, as far as that is on screen. */
 export type HoldsOn = (key: string, from: bigint, to: bigint) => boolean;
 
-export async function fetchHolding(
-  { formulas = [], holds = [], asked, snapshot }: Answer,
-  signal: AbortSignal,
-): Promise<HoldsOn> {
+export async function fetchHolding(answer: Answer, signal: AbortSignal): Promise<HoldsOn> {
+  const { asked, snapshot } = answer;
   // This has the same points and one value, so its states are the spans in which any value holds.
   // A number that counts only at its own time would stop it after each point, so such a line is left to break at its gaps.
-  const limits = Object.entries(requested(holds, []));
-  const series = formulas.map((item) => ({
-    ...item,
-    expr: `(${item.expr})*0`,
-    holds: Object.fromEntries(limits.filter(([name]) => name in item.holds!)),
-  }));
+  const series = formulasWith(answer, []).map((item) => ({ ...item, expr: `(${item.expr})*0` }));
   const shortest = (asked.end - asked.start) / SHORTEST + 1n;
   const [start, end] = [clamp(asked.start - shortest), clamp(asked.end + shortest)];
   const request = { series, start, end, snapshot, min_length: shortest };

@@ -12,11 +12,10 @@ import type { Options } from "./view";
 type Moment = Pick<Question, "start" | "end" | "snapshot">;
 type Subject = Pick<Question, "series" | "bins" | "hold">;
 
-/** The points that are left out because some numbers count only at their own time. */
+/** What is left out because some numbers count only at their own time. */
 export interface Doubt {
-  dropped: number;
-  /** The points that there would be if those held without limit. */
-  total: number;
+  /** total is the points that there would be if those held without limit. It is unset if only levels are cut short. */
+  points?: { dropped: number; total: number };
   /** Each of these leaves some out. */
   holds: Hold[];
 }
@@ -100,7 +99,7 @@ async function weigh(
   const dropped = total > 0 ? await droppedBy(doubted) : 0;
   if (dropped === 0) return { moment };
   const each = doubted.length > 1 ? await Promise.all(doubted.map((hold) => droppedBy([hold]))) : [dropped];
-  return { moment, doubt: { dropped, total, holds: doubted.filter((_, i) => each[i]! > 0) } };
+  return { moment, doubt: { points: { dropped, total }, holds: doubted.filter((_, i) => each[i]! > 0) } };
 }
 
 async function countPoints({ series, bins, hold }: Subject, when: Moment, signal: AbortSignal) {

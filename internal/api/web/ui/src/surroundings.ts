@@ -13,14 +13,11 @@ import { fetchHolding, type HoldsOn } from "./stops";
 import { type Doubt, planFor } from "./subject";
 import type { Options, View } from "./view";
 
-export interface Surroundings {
+export interface Surroundings extends Partial<Levels> {
   edges: Edges;
   paces?: Paces;
   /** Set for a formula. */
   holdsOn?: HoldsOn;
-  levels?: Levels;
-  /** Those of the levels' fields. */
-  levelHolds?: Hold[];
   timelines?: Timeline[];
   /** Those of the timelines' fields. */
   timelineHolds?: Hold[];
@@ -32,7 +29,8 @@ export interface Surroundings {
 
 const NO_PACES = "Lines may break where there is no outage, as the sensors' pace could not be read.";
 const NO_LEVELS = "Lines may slope where a value held, as the holds could not be read.";
-const IDLE_HOLD = "It is for formulas and timelines, and for a line of few points that it names, as in setpoint = 1h.";
+const NO_SHORT_LEVELS = "Some levels are drawn only at their points.";
+const IDLE_HOLD = "It is for formulas and timelines, and for a line that it names, as in setpoint = 1h.";
 export const NEEDS_TIME = "This needs time along the bottom. Clear it, or Against.";
 const NO_STOPS = "Points are not joined, as the times at which the formula holds could not be read.";
 
@@ -63,12 +61,14 @@ export async function fetchSurroundings(
     timelinesFor(answer, text, options, fields, signal).catch(without("No states.")),
     options.band ? bandFor(answer, options.band, options, fields, signal).catch(without("No band.")) : undefined,
   ]);
+  if (held?.isCut) without(NO_SHORT_LEVELS)("There are too many. Choose a shorter range or fewer devices.");
   if (states && splitSelectors(options.states ?? "").some(isOfEpisodes) && !states.timelines.some(isEpisodes)) {
     without("No episodes.")("None is stored up to then, or your token may not read the measurement _alerts.");
   } else if (options.states && states?.timelines.length === 0) {
     without("No states.")(`Nothing that ${options.states} matches has a known state then.`);
   }
-  const holds = [answer.holds, held?.levelHolds, states?.timelineHolds].flatMap((some) => some ?? []);
+  const breaking = view.gaps === "auto" ? [...(held?.lineHolds?.values() ?? [])] : [];
+  const holds = [answer.holds, held?.levelHolds, breaking, states?.timelineHolds].flatMap((some) => some ?? []);
   if (options.hold && lacks.length === 0 && answer.lines.length > 0 && !holds.some(({ given }) => given)) {
     without("Hold does nothing here.")(IDLE_HOLD);
   }
@@ -85,7 +85,7 @@ async function bandFor(
   const { asked, snapshot } = answer;
   const { subject, doubt } = await planFor(fleet, options, fields, { ...asked, snapshot }, signal);
   // The band may lack every point, and then only the question helps.
-  const isEmpty = doubt && doubt.dropped === doubt.total;
+  const isEmpty = doubt?.points && doubt.points.dropped === doubt.points.total;
   return { band: isEmpty ? undefined : await fetchBand(subject.series, answer, signal), bandDoubt: doubt };
 }
 

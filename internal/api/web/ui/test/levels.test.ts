@@ -137,6 +137,89 @@ pageTest("a formula's level starts again with its condition, where it has no poi
   assert.deepEqual(await Promise.all(drawn), [true, false, true]);
 });
 
+/** Each of 90 days has an hour of curtailment, which is under a 2,000th of them. */
+const curtailments = (id: string) =>
+  repeat(90, (day) => [at(id, 24 * day + 1, 'mode="CUT"'), at(id, 24 * day + 2, 'mode="RUN"')]).flat();
+const CURTAILED = { formula: "setpoint", where: "mode = 'CUT'" };
+
+pageTest("a formula's levels are drawn though each is within a pixel and has no point", async (page) => {
+  await write(cluster, [at("brief", -24, "setpoint=9"), ...curtailments("brief").slice(0, 90)]);
+  const check = async () => {
+    await open(page, 0, 24 * 90, { panel: '{wtg="brief"}', ...CURTAILED });
+    assert.match(await cost(page), /^1 series · 0 raw/);
+    assert.deepEqual([await inked(page, 0.2, 0.22), await inked(page, 0.51, 1)], [true, false]);
+    assert.equal(await page.locator(".absent").innerText(), "");
+  };
+  await check();
+
+  const refuse = (isRefused: (request: { every?: string; min_length?: number }) => boolean) =>
+    page.route("**/states", (route) =>
+      isRefused(route.request().postDataJSON())
+        ? route.fulfill({ status: 422, json: { code: "over_budget" } })
+        : route.fallback(),
+    );
+  await refuse(({ every, min_length }) => !every && !min_length);
+  await check();
+  // With no way to read them, the page says so, and claims nothing of the device.
+  await refuse(({ min_length }) => !min_length);
+  await open(page, 0, 24 * 90, { panel: '{wtg="brief"}', ...CURTAILED });
+  await cost(page);
+  await shows(page, ".warning", "Some levels are drawn only at their points");
+  assert.equal(await page.locator(".absent").innerText(), "");
+});
+
+pageTest("a device has its levels beside one with so many points that it is a line", async (page) => {
+  await write(cluster, [
+    ...repeat(300, (i) => at("Cbusy", i, `curb=${i % 2},mode="CUT"`)),
+    ...repeat(90, (day) => at("Cquiet", 24 * day, "curb=5")),
+    ...curtailments("Cquiet"),
+    at("Cnever", 0, 'curb=5,mode="RUN"'),
+  ]);
+  await open(page, 0, 24 * 90, { panel: '{wtg=~"C.*"}', ...CURTAILED, formula: "curb" });
+  assert.match(await cost(page), /^2 series/);
+  assert.equal(await shapeOf(page, 0.5, 0.9), "high");
+  await shows(page, ".absent", "leaves out Cnever, where");
+});
+
+pageTest("a condition with no hold that cuts levels short is asked about, though it drops no point", async (page) => {
+  await write(cluster, [at("U1", 0, "setpoint=9,online=1"), at("U2", 0, "setpoint=9,online=0")]);
+  const keys = { panel: '{wtg=~"U."}', formula: "setpoint", where: "online = 1" };
+  for (const from of [-1, 24]) {
+    await open(page, from, 48, keys);
+    await shows(page, ".question", "the time between points, as nobody has said how long the values of online hold");
+    await shows(page, ".absent", "leaves out U2, where");
+    assert.equal(await inked(page, 0.1, 1), false);
+  }
+  await shows(page, ".message", "Nothing can be drawn without a hold");
+  await open(page, 24, 48, { ...keys, hold: "online = forever" });
+  assert.equal(await shapeOf(page, 0, 1), "middle");
+  assert.ok(await page.locator(".question").isHidden());
+});
+
+pageTest("a device whose points are left out for want of a hold is not said to have no value", async (page) => {
+  await write(cluster, [at("V1", 0, "left=1"), at("V1", 1, "right=1"), at("V2", 0, "left=1")]);
+  await open(page, 0, 2, { panel: '{wtg=~"V."}', formula: "left + right" });
+  await shows(page, ".absent", "leaves out V2, where");
+});
+
+pageTest("no slope crosses the end of a hold that is within a pixel", async (page) => {
+  const points = [0.05, 0.35, 0.65].map((share, i) => at("rare", 6000 * share, `bearing=${i % 2}`));
+  await write(cluster, [...points, ...repeat(250, (i) => at("daily", 24 * i, `bearing=${i % 2}`))]);
+  for (const keys of [{}, { formula: "bearing" }] as Record<string, string>[]) {
+    await open(page, 0, 6000, { panel: 'bearing{wtg="rare"}', ...keys });
+    const drawn = [inked(page, 0.04, 0.06), inked(page, 0.07, 0.33), inked(page, 0.37, 0.63)];
+    assert.deepEqual(await Promise.all(drawn), [true, false, false]);
+    await shows(page, ".holds", "bearing for 2h");
+  }
+  // These are too many for levels, and keep a steady pace.
+  await open(page, 0, 6000, { panel: 'bearing{wtg="daily"}' });
+  const crossesMiddle = await page.locator(".traces").evaluate((canvas: HTMLCanvasElement) => {
+    const { data } = canvas.getContext("2d")!.getImageData(0, canvas.height / 2, canvas.width, 1);
+    return data.some(Boolean);
+  });
+  assert.deepEqual([await inked(page, 0, 1), crossesMiddle], [true, false]);
+});
+
 pageTest("points are counted in the very range of the first count", async (page) => {
   const now = Date.now();
   await write(
