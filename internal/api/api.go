@@ -65,6 +65,8 @@ type Backend struct {
 	LacksMarkers func() bool
 	// CatchUp, which must be set with that, returns once the node knows the version that the cluster had at the call.
 	CatchUp func(context.Context) error
+	// SnapshotsNameScopes, if set, reports that the cluster is known to refuse a member's snapshot once their scope has changed.
+	SnapshotsNameScopes func() bool
 	// ListsFields is as in write.Way.
 	ListsFields func() bool
 	// Health and Ready return nil, or the reason for a 503.

@@ -107,8 +107,9 @@ func (s *server) writeBulk(_ context.Context, w *response, r *http.Request, p *p
 	defer cancel()
 	homes := s.homes()
 	l := &loader{
-		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database, scope: w.caller.Writable, allowed: s.Guard.whileValid(r, writer),
-		homes: homes, waiting: make([]*load, homes.Count), flying: make([]bool, homes.Count), landed: make(chan *load),
+		server: s, ctx: ctx, in: in, sender: p.Sender, lease: &in.lease, database: database, scope: w.caller.Writable,
+		allowed: s.Guard.whileValid(r, w.caller, writer, true),
+		homes:   homes, waiting: make([]*load, homes.Count), flying: make([]bool, homes.Count), landed: make(chan *load),
 	}
 	err = l.read()
 	short := err == nil && l.points <= bulkAtomicPoints // so each group has one part, and their order does not matter

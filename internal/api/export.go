@@ -147,7 +147,8 @@ func (s *server) streamExport(w *response, r *http.Request, querier Querier, sco
 	if mayHaveText {
 		scope.Text = &rows
 	}
-	allowed := s.Guard.whileValid(r, reader)
+	// A client resumes a broken export, and only its snapshot can keep it from doing so with a narrower scope.
+	allowed := s.Guard.whileValid(r, w.caller, reader, s.SnapshotsNameScopes != nil && s.SnapshotsNameScopes())
 	err = querier.Export(r.Context(), scope, func(snapshot string) error {
 		if w.Header().Set("X-Shardline-Snapshot", snapshot); table != nil {
 			w.Header().Set("Content-Type", table.contentType())

@@ -125,21 +125,41 @@ func (g *Guard) admit(r *http.Request, needs role) (*access.Caller, error) {
 	})
 }
 
-// whileValid returns a check for the steps of a request that has no limit of length. It fails once a named token is known to have ended.
-func (g *Guard) whileValid(r *http.Request, needs role) func() error {
+// whileValid returns a check for the steps of a request that has no limit of length. It fails once a named token is known to
+// have ended, or a member to have lost the role. If the request needs its scope wholly, a loss of some of that ends it too.
+func (g *Guard) whileValid(r *http.Request, caller *access.Caller, needs role, wholly bool) func() error {
 	const every = 100 * time.Millisecond
-	named, checked := accounts.IsNamed(tokensOf(r)[0]), time.Now()
+	checked := time.Now()
 	return func() error {
-		if !named || time.Since(checked) < every {
+		if !caller.Named || time.Since(checked) < every {
 			return nil
 		}
-		_, err := g.admit(r, needs)
-		if err != nil && asFailure(err).status == http.StatusUnauthorized {
+		if accounts.IsMember(caller.Name) {
+			left, err := g.keyring.Load().GrantLeft(context.WithoutCancel(r.Context()), caller)
+			if err == nil && !keeps(&left, caller.Grant, needs, wholly) {
+				return failf(http.StatusForbidden, "%s has lost some of the %s scope with which this request began", caller.Name, needs)
+			}
+		} else if _, err := g.admit(r, needs); err != nil && asFailure(err).status == http.StatusUnauthorized {
 			return asFailure(err)
 		}
 		checked = time.Now()
 		return nil
 	}
+}
+
+// keeps reports whether what is left of a grant still serves a role.
+func keeps(left, had *access.Grant, needs role, wholly bool) bool {
+	if left.Admin || needs == admin {
+		return left.Admin
+	}
+	now, then := left.Read, had.Read
+	if needs == writer {
+		now, then = left.Write, had.Write
+	}
+	if had.Admin {
+		then = []string{"{}"}
+	}
+	return len(now) > 0 && (!wholly || access.Covers(now, then))
 }
 
 type finder func(k *accounts.Keyring, token string) (*access.Caller, error)

@@ -84,7 +84,7 @@ func (s *server) replace(w *response, r *http.Request) error {
 		return orBadRequest(err, "body")
 	}
 	rows.TakesMarkers = s.takesMarkers(ctx)
-	allowed := s.Guard.whileValid(r, admin)
+	allowed := s.Guard.whileValid(r, w.caller, admin, true)
 	asked.Next = func() (*chart.Line, series.Type, error) {
 		row, err := nextReplacing(rows, in)
 		return row, rows.Type, cmp.Or(allowed(), err)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -305,6 +306,7 @@ func TestTokens(t *testing.T) {
 func FuzzToken(f *testing.F) {
 	topo := &cluster.Topology{ClusterID: 5, Groups: make([]cluster.Group, 2)}
 	f.Add(encodeToken(5, snapshot{cut: cluster.Cut{1, math.MaxUint64}}))
+	f.Add(encodeToken(5, snapshot{cut: cluster.Cut{1, 2}, version: cluster.Version8, member: access.Member{Name: 1, Scope: math.MaxUint64}}))
 	f.Fuzz(func(t *testing.T, token string) {
 		if s, err := decodeToken(token, topo); err == nil && len(s.cut) != 2 || err != nil && !cluster.Is(err, cluster.BadRequest) {
 			t.Fatalf("got %v, %v", s.cut, err)

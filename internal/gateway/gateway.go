@@ -132,6 +132,7 @@ type query struct {
 	nodes   *scatter.Session
 
 	readable *selector.Set // nil for all; see narrow
+	member   access.Member
 	words    *lexicon
 
 	withNamesakes bool // see hideNamesakes
@@ -228,7 +229,7 @@ func (gw *Gateway) begin(ctx context.Context, scope *chart.Scope) (*query, error
 		return nil, err
 	}
 	q := &query{
-		gw: gw, scope: scope, readable: caller.Readable, spec: stitch.Spec{Start: scope.Start, End: scope.End},
+		gw: gw, scope: scope, readable: caller.Readable, member: caller.Member, spec: stitch.Spec{Start: scope.Start, End: scope.End},
 		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(), words: new(lexicon), traffic: new(traffic),
 		withNamesakes: scope.Namesakes,
 	}

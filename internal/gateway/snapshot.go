@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"math"
 
+	"github.com/shardline/shardline/internal/model/access"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -19,6 +20,8 @@ type snapshot struct {
 	revision   uint64 // of the cluster.Metadata
 	// version is the cluster's, which decides what some requests mean. A token has it only from Version8 on, and else it is zero.
 	version cluster.Version
+	// member is to whom the token was given, so that a result in several requests has one scope. It too waits for Version8.
+	member access.Member
 }
 
 // A token is URL-safe base64 of: a version byte, the cluster's ID in 8 bytes, some uvarints, and a CRC-32 of all that. The
@@ -28,6 +31,7 @@ const (
 	placedToken    = 2 // the generation comes first
 	revisedToken   = 3 // the generation, and then the revision
 	versionedToken = 4 // those, and then the cluster's version
+	memberToken    = 5 // those, and then the digests of a member's name and scope
 	tokenHeader    = 9
 )
 
@@ -48,6 +52,10 @@ func encodeToken(clusterID uint64, s snapshot) string {
 		b[0] = versionedToken
 		b = binary.AppendUvarint(b, uint64(s.version))
 	}
+	if versioned && s.member != (access.Member{}) {
+		b[0] = memberToken
+		b = binary.AppendUvarint(binary.AppendUvarint(b, s.member.Name), s.member.Scope)
+	}
 	for _, index := range s.cut {
 		b = binary.AppendUvarint(b, index)
 	}
@@ -58,7 +66,7 @@ func decodeToken(token string, topo *cluster.Topology) (s snapshot, _ error) {
 	damaged := cluster.Errorf(cluster.BadRequest, "snapshot: not a token from an earlier answer, or damaged")
 	b, err := tokenEncoding.DecodeString(token)
 	end := len(b) - crc32.Size
-	if err != nil || end < tokenHeader || b[0] < plainToken || b[0] > versionedToken ||
+	if err != nil || end < tokenHeader || b[0] < plainToken || b[0] > memberToken ||
 		crc32.ChecksumIEEE(b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
 		return s, damaged
 	}
@@ -73,7 +81,7 @@ func decodeToken(token string, topo *cluster.Topology) (s snapshot, _ error) {
 		}
 		numbers, rest = append(numbers, number), rest[size:]
 	}
-	beforeCut := int(b[0] - plainToken)
+	beforeCut := [...]int{placedToken: 1, revisedToken: 2, versionedToken: 3, memberToken: 5}[b[0]]
 	if len(numbers) < beforeCut+topo.Homes().First {
 		return s, damaged
 	}
@@ -89,6 +97,9 @@ func decodeToken(token string, topo *cluster.Topology) (s snapshot, _ error) {
 			return s, damaged
 		}
 		s.version = cluster.Version(numbers[2])
+	}
+	if b[0] >= memberToken {
+		s.member = access.Member{Name: numbers[3], Scope: numbers[4]}
 	}
 	return s, nil
 }
@@ -108,6 +119,9 @@ func (q *query) openSnapshot(ctx context.Context) error {
 	}
 	if q.scope.Snapshot != "" && q.topo.Standby != nil && s.cut.Clock() < q.topo.OverrideClock {
 		return cluster.ErrStandbyOverridden
+	}
+	if q.member.ChangedSince(s.member) {
+		return cluster.Errorf(cluster.SnapshotExpired, "snapshot: the scope of your user groups has changed since it was taken, so read the result again from its start")
 	}
 	metadata, known := q.topo.MetadataAt(s.revision)
 	if !known {
@@ -145,9 +159,9 @@ func (q *query) freshSnapshot(ctx context.Context) (snapshot, error) {
 		return snapshot{}, unavailable("this cluster is a standby that has no whole backup yet", q.wholeScope())
 	case then.StandbyRound() != nil:
 		round := then.StandbyRound()
-		return snapshot{round.Cut, round.Generation, round.Metadata.RevisionNumber(), then.InUse()}, nil
+		return snapshot{round.Cut, round.Generation, round.Metadata.RevisionNumber(), then.InUse(), q.member}, nil
 	}
-	return snapshot{latest, then.Generation(), then.Metadata.RevisionNumber(), then.InUse()}, nil
+	return snapshot{latest, then.Generation(), then.Metadata.RevisionNumber(), then.InUse(), q.member}, nil
 }
 
 // namedSnapshot returns that of the token, or the one that the query has opened before, once this node knows of it.
@@ -192,7 +206,7 @@ func (q *query) readCut(ctx context.Context) (cluster.Cut, *cluster.Topology, er
 }
 
 func (q *query) snapshot() snapshot {
-	return snapshot{q.cut, q.generation, q.metadata.RevisionNumber(), q.version}
+	return snapshot{q.cut, q.generation, q.metadata.RevisionNumber(), q.version, q.member}
 }
 
 func (q *query) token() string { return encodeToken(q.topo.ClusterID, q.snapshot()) }

@@ -21,3 +21,5 @@ mutant sign-in-outage api/accounts/provider_signin.go 'isOutage(refusal.Response
 mutant userinfo-unasked api/accounts/provider_signin.go 'if who.noClaim {' 'if false {' ./internal/api/accounts -run UserInfo
 mutant userinfo-subject api/accounts/provider_userinfo.go 'claims["sub"] != subject' 'false' ./internal/api/accounts -run UserInfo
 mutant no-caller model/access/access.go 'return nil, ErrNoCaller' 'return Unlimited, nil' ./internal/gateway -run WithNoCaller
+mutant member-snapshot gateway/snapshot.go 'q.member.ChangedSince(s.member)' 'false' ./internal/e2e -run MembersSnapshot
+mutant member-streams api/guard.go '!wholly || access.Covers(now, then)' '!wholly || len(then) > 0' ./internal/e2e -run MembersOpenStreams

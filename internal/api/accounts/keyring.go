@@ -248,7 +248,7 @@ func (k *Keyring) member(who *identity) (*access.Caller, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: the scopes of your groups are too large together: %w", ErrForbidden, err)
 	}
-	caller.Groups = groups
+	caller.Groups, caller.Member = groups, access.MemberOf(caller)
 	who.scoped.Store(&scoped{caller, k.table.Digest()})
 	return caller, k.checkExpiry(who.expires)
 }

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -26,6 +27,25 @@ func scopeOfGroups(grants *registry.Table, names []string) (all access.Grant, gr
 		}
 	}
 	return all, groups
+}
+
+// GrantLeft returns what is left to a member of the user groups with which a request began. It goes by neither their token
+// nor the provider, so a request may outlast both.
+func (k *Keyring) GrantLeft(ctx context.Context, member *access.Caller) (access.Grant, error) {
+	k.mu.RLock()
+	leased := k.useLease()
+	k.mu.RUnlock()
+	if !leased {
+		ctx, cancel := k.rt.WithTimeout(ctx, refreshLimit)
+		defer cancel()
+		if err := k.confirm(ctx); err != nil {
+			return access.Grant{}, err
+		}
+	}
+	k.mu.RLock()
+	defer k.mu.RUnlock()
+	left, _ := scopeOfGroups(&k.table, possibleGroups(&k.table, member.Groups))
+	return left, nil
 }
 
 // possibleGroups returns the names of some access.Caller.Groups. If those are unknown, it may be any group.

@@ -98,6 +98,7 @@ type Caller struct {
 	Revocation string
 	// Groups has that key for the grant of each user group that gives someone from single sign-on a scope, by the group's name.
 	Groups map[string]string
+	Member Member
 }
 
 // Caller compiles the grant.

@@ -102,6 +102,10 @@ func (s *server) serve(ctx context.Context, n *node.Node, metrics *prometheus.Re
 		Backend: api.Backend{
 			Querier: n.Query, Writer: n.Writer, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
 			Homes: n.Control.WriteHomes, Replace: n.Replace, Batons: n.Leaders, Fields: n.Query.Fields,
+			SnapshotsNameScopes: func() bool {
+				t := n.Control.Topology()
+				return t != nil && t.Has(cluster.Version8)
+			},
 			LacksMarkers: func() bool {
 				t := n.Control.Topology()
 				return t != nil && !t.Has(cluster.Version7)
