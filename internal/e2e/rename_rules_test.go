@@ -141,15 +141,16 @@ func (s *site) expireUpTo(hour time.Time, left int) {
 	}, fmt.Sprintf(`"count":[%d]`, left))
 }
 
-// The rules work between the move of the raw points and that of the statistics. So they leave the old name a part of the day of the
-// cut-off, and leave that day out under the new one.
+// The rules work between the move of the raw points and that of the statistics. The day of the cut-off stays whole under the old name,
+// and is left out under the new.
 func TestARenameMakesAChainWholeUnderTheNewName(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
 	s.expireUpTo(s.switchSender(85).Add(36*time.Hour), 83)
 	s.shardline("admin", "rename", `x{site="a"}`, "--label", "site=b", "--yes")
-	s.awaitText(s.sumsOfSums(`site=\"a\"`, "sum"), `"sum":[39]`)
-	s.awaitText(func() string { return s.shardline("rule", "list") }, "LEFT OUT")
+	s.awaitText(s.sumsOfSums(`site=\"a\"`, "sum"), `"sum":[48]`)
+	s.awaitText(func() string { return s.shardline("rule", "list") }, "LEFT OUT", "!catching up")
+	s.wantText(s.sumsOfSums(`site=\"a\"`, "sum")(), `"sum":[48]`)
 	s.shardline("admin", "rename", `{site="a"}`, "--label", "site=b", "--yes")
 	s.wantWholeDays()
 }
@@ -212,4 +213,27 @@ func TestARenameOutOfTheRulesReachTakesAllTheirResults(t *testing.T) {
 	}
 	s.wantText(counts("b"), all...)
 	s.awaitText(func() string { return counts("a") }, `"series":[]`)
+}
+
+// The second rule is deleted while its source is renamed, so the first comes to those windows before it.
+func TestAChainThatIsRenamedLevelByLevelEndsWhole(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.expireUpTo(s.switchSender(96).Add(60*time.Hour), 59)
+	settle := func() { s.awaitText(func() string { return s.shardline("rule", "list") }, "!catching up") }
+	s.shardline("admin", "rename", `x{site="a"}`, "--label", "site=b", "--yes")
+	s.awaitText(s.sumsOfSums(`site=\"a\"`, "sum"), `"sum":[72]`)
+	settle()
+	s.shardline("rule", "delete", "days")
+	s.shardline("admin", "rename", `x_sum{site="a"}`, "--label", "site=b", "--yes")
+	changed := strings.Replace(chainOfDays, "functions: sum", "functions: [sum, max]", 1)
+	first, _, _ := strings.Cut(changed, "  - {name: days")
+	s.shardline("rule", "apply", s.save("rules.yaml", first))
+	settle()
+	s.shardline("rule", "apply", s.save("rules.yaml", changed))
+	s.awaitText(s.sumsOfSums(`site=\"a\"`, "sum"), `"sum":[24]`)
+	s.awaitText(s.sumsOfSums(`site=\"b\"`, "sum"), `"sum":[120]`)
+	s.shardline("admin", "rename", `x_sum_sum{site="a"}`, "--label", "site=b", "--yes")
+	s.wantText(s.sumsOfSums(`site=\"a\"`, "sum")(), `"series":[]`)
+	s.wantText(s.sumsOfSums(`site=\"b\"`, "sum")(), `"sum":[120]`)
 }

@@ -295,6 +295,7 @@ func Open(cfg Config) (*Node, error) {
 		Runtime: cfg.Runtime, Log: cfg.Log, Metrics: cfg.Metrics, Cores: cfg.Cores, Post: cfg.PostAlerts, Logins: cfg.getenv(rules.LoginsVariable), Bug: cfg.Bug,
 		Control: n.Control, Leaders: n.Leaders, Home: n.Home, Query: n.Query, Writer: n.Writer, Replace: n.Replace,
 	})
+	n.Leaders.LeaveBehind = n.Rules.LeaveBehind
 	methodActivity.Handle(cfg.Net, n.serveActivity)
 	n.handleOverrides()
 	return n, nil

@@ -245,7 +245,7 @@ func (r *round) dropRegained(ctx context.Context, lost map[series.Series]retenti
 	var probes []probe
 	for _, name := range slices.SortedFunc(maps.Keys(lost), series.Compare) {
 		for _, span := range lost[name] {
-			if span.First == span.Last && span.First >= r.group.State.KeptFrom(name) {
+			if (span.First == span.Last || isLeaving(span)) && span.First >= r.group.State.KeptFrom(name) {
 				probes = append(probes, probe{name, span.First})
 			}
 		}
@@ -254,7 +254,10 @@ func (r *round) dropRegained(ctx context.Context, lost map[series.Series]retenti
 	regained := state.Bestow{Reclaims: true}
 	for i, p := range points {
 		if at := probes[i]; p != nil && p.T == at.t {
-			lost[at.series] = lost[at.series].Without(at.t, at.t)
+			isLeftOut := !lost[at.series].Meets(at.t+1, at.t+1)
+			if lost[at.series] = lost[at.series].Without(at.t, at.t+1); !isLeftOut {
+				continue
+			}
 			regained.Lost = append(regained.Lost, retention.Lost{Series: at.series, Spans: retention.Spans{{First: at.t, Last: at.t}}})
 		}
 	}

@@ -34,12 +34,7 @@ func (s *Service) Moving(ctx context.Context, picks []selector.Selector, renamin
 	if err != nil {
 		return nil, err
 	}
-	var running []claimed
-	for _, p := range c.programs {
-		if p.isAwaited() {
-			running = append(running, p.ownClaim())
-		}
-	}
+	running := c.runningClaims()
 	sources, every := make([][]series.Series, len(olds)), make([]int64, len(olds))
 	read := leaders.LostRequest{First: math.MinInt64, Last: math.MaxInt64, Clock: s.Runtime.Wall().UnixNano()}
 	for i, old := range olds {
@@ -77,7 +72,7 @@ func (s *Service) Moving(ctx context.Context, picks []selector.Selector, renamin
 		for _, source := range sources[i] {
 			for _, record := range slices.Concat(byName[source], byName[series.Series{}]) {
 				unrecorded := retention.NewPolicy(record.Rules, nil)
-				if kept = kept.Union(record.Spans); len(unrecorded) > 0 {
+				if kept = kept.Union(record.Undeleted).Union(withoutLeaving(record, running)); len(unrecorded) > 0 {
 					kept = kept.Union(retention.Before(unrecorded.OpenFrom(unrecorded.Place(source, 0))))
 				}
 			}
@@ -90,9 +85,14 @@ func (s *Service) Moving(ctx context.Context, picks []selector.Selector, renamin
 	return all, nil
 }
 
-// ownClaim returns that of a rule's present definition and scope.
-func (p *program) ownClaim() claimed {
-	return compileClaim(p.Name, rule.Claim{Store: *p.Store, Scope: scopeOf(&p.Owner)})
+// runningClaims returns those of the present definitions and scopes of the rules that store statistics.
+func (c *catalog) runningClaims() (all []claimed) {
+	for _, p := range c.programs {
+		if p.isAwaited() {
+			all = append(all, compileClaim(p.Name, rule.Claim{Store: *p.Store, Scope: scopeOf(&p.Owner)}))
+		}
+	}
+	return all
 }
 
 // sourcesThatMove returns those of a statistic, and the length of its windows, if a rename picks them. It reports whether a rule then

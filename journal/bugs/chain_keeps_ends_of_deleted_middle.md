@@ -13,7 +13,7 @@ If it got there before the next rule had followed the delete, that rule's two wi
 The same guess had a second way in. A left-out statistic that a restore had brought stayed in the record, and counted as back only while it was stored. Deleting it made its window final again.
 
 **Fix.** A statistic that was erased is not left out while the next rule has a result for its time. A series of statistics records the times of its erasures, beside its lost spans, so they go wherever those do.
-A delete or a user's replacement adds them in its own entry. A rule adds those of the statistics that it takes away, for chains of three, but none for a corrected value.
+A delete, a rename or a user's replacement adds them in its own entry. A rule adds those of the statistics that it takes away, for chains of three, but none for a corrected value.
 A rule that finds a left-out statistic stored takes it out of the record. All of it begins at cluster version 8.
 
 | Option | Why it lost |
@@ -25,4 +25,4 @@ A rule that finds a left-out statistic stored takes it out of the record. All of
 
 **Cost.** A record takes 24 bytes more in memory. A series of statistics gets one with its first erasure, at about 180 bytes and at most 8 spans. A step that leaves out windows for another rule reads the record once, and that rule's results if any was erased.
 
-**Tests.** Those in `rules_erased_test.go`.
+**Tests.** Those in `rules_erased_test.go`, and `TestAChainThatIsRenamedLevelByLevelEndsWhole`.

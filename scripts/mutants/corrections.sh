@@ -6,7 +6,7 @@ mutant replace-cut-wait gateway/write/replace_steps.go 'r.cfg.Control.Cover(ctx,
 mutant replace-lost-step storage/home/replace_stage.go 'if len(entry.Jobs) < steps {' 'if false {' ./internal/sim/promises -run ReplacementsUnderFaults
 mutant replace-moved storage/home/replace.go 'if r.state.Stats().Misroutes(header.Modulus, header.Generation) {' 'if false {' ./internal/sim/promises -run ReplacementsUnderFaults
 mutant replace-withdrawn gateway/write/replace_steps.go ' || r.Left != nil && r.Left()' '' ./internal/sim/promises -run AReplacementWhoseSender
-mutant rename-opposite tools/rename/run.go 'j.rewrite(ctx, exactly(targets, first, last)); err != nil' 'ctx.Err(); err != nil && targets != nil' ./internal/e2e -run WhatARenameHasMovedBack
+mutant rename-opposite tools/rename/run.go 'j.rewrite(ctx, exactly(targets, first, last), own); err != nil' 'ctx.Err(); err != nil && targets != nil' ./internal/e2e -run WhatARenameHasMovedBack
 mutant replace-once storage/state/replace.go 'e.Once && s.receipts.byID[e.ID] != nil' 'false' ./internal/e2e -run ClientRepeats
 mutant rename-shorter-step tools/rename/run.go 'step[0].Points>>(failures-1)' 'most' ./internal/e2e -run ShortensAStep
 mutant rename-own-clock node/renames.go 'return kept, err' 'kept.Reached = n.Home.Runtime.Wall().UnixNano(); return kept, err' ./internal/sim/promises -run AWrongClockThatTheCommandShares

@@ -42,6 +42,9 @@ mutant rules-erased-only rules/erased.go 'for _, record := range records {' 'for
 mutant rules-erased-with-result rules/erased.go 'p != nil && p.T == probes[i].t' 'p == nil || p.T == probes[i].t' ./internal/sim/promises -run TestAChainStoresNoPartOfADeleted
 mutant rules-regained rules/leftout.go 'return r.Leaders.Bestow(ctx, regained, nil)' 'return nil' ./internal/sim/promises -run TestAChainStoresNoPartOfADeleted
 mutant rules-left-out-earlier rules/leftout.go 'final.To <= near.From {' 'false {' ./internal/sim/promises -run TestARuleThatJoinsAChainLater
+mutant rules-erased-by-rename storage/state/watch_erased.go ' && !e.Renames' '' ./internal/e2e -run TestAChainThatIsRenamedLevelByLevel
+mutant rules-leave-behind rules/rename_left.go 'ctx, entry, nil)' 'ctx, state.Bestow{}, nil)' ./internal/e2e -run TestARenameMakesAChainWhole
+mutant rules-rename-ahead tools/rename/plan.go 'cmp.Compare(b.ahead, a.ahead), ' '' ./internal/e2e -run TestARenameOutOfTheRulesReach
 mutant rules-recall rules/episodes.go 'open[i].From = last.T' '_ = last' ./internal/sim/promises -run TestAnEpisodeKeepsItsEnd
 mutant rules-former-fields rules/final.go 'withText(r.formerFields())' 'withText(nil)' ./internal/sim/promises -run TestEpisodesStayFinalWhen
 mutant rules-other-windows rules/statistics.go 'r.horizon < r.Changed' 'false' ./internal/sim/promises -run TestOtherWindowsTakeThePlace

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -24,6 +25,8 @@ type Client struct {
 	Log     *slog.Logger
 	// FloorDelay is how long a leader keeps a snapshot that nobody renews.
 	FloorDelay time.Duration
+	// LeaveBehind, unless it is nil, ends SendLost. It records what the statistics lose that a rename does not take along.
+	LeaveBehind func(context.Context, SparedRequest, series.Renaming) error
 
 	erasures erasures
 }

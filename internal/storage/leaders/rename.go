@@ -73,7 +73,10 @@ func (c *Client) SendLost(ctx context.Context, baton uint64, pick SparedRequest,
 	if entry.Lost = slices.Concat(entry.Lost, ofSources, imported); err != nil {
 		return nil, err
 	}
-	return nil, c.Bestow(ctx, entry, nil)
+	if err := c.Bestow(ctx, entry, nil); err != nil || c.LeaveBehind == nil {
+		return nil, err
+	}
+	return nil, c.LeaveBehind(ctx, pick, renaming)
 }
 
 // onlyDue returns those parts of a request's records that have yet to expire.
