@@ -2,7 +2,7 @@
 
 State: fixed
 
-Covers: churn_makes_backup_unrestorable
+Covers: churn_makes_backup_unrestorable, churn_then_load
 
 **Found by** a tester of the core, a model. Release 0.7.0 does not have it.
 
@@ -11,5 +11,6 @@ Covers: churn_makes_backup_unrestorable
 **Cause.** A restore first logs the lost spans, and its check of room counted them. Writes are admitted without them.
 
 **Fix.** That check leaves them out too. The records of series that have left the index were bounded only by their number, which with labels of 1 KB allowed 20 MB a group. Their names now have a bound in bytes too, which leaves about 5 MB.
+The same records made seals wait for the floor, which frees none of them, so 4% of a backfill's writes got 503. That wait leaves them out now.
 
-**Test.** `TestTheBackupOfAFullIndexWithLostSpansFitsAnEqualCluster` and `TestRecordsByNameAreBoundedByTheirBytes`.
+**Test.** `TestTheBackupOfAFullIndexWithLostSpansFitsAnEqualCluster`, `TestTheLostSpansOfChurnHoldUpNoBackfill` and `TestRecordsByNameAreBoundedByTheirBytes`.

@@ -62,7 +62,7 @@ func (r *replica) receiptLimit() int64 { return max(r.svc.Host.Share(r.group)/4,
 // often, each time adding a run to every series.
 func (r *replica) floorBehind() bool {
 	share := r.svc.Host.Share(r.group)
-	return r.state.IndexBytes() > 2*share && r.state.PassingBytes() > share/4
+	return r.state.IndexBytes()-r.state.LostBytes() > 2*share && r.state.PassingBytes() > share/4
 }
 
 // roomQueue is the writes that wait for a seal. Once the first has given up, the others need not wait to learn the same.

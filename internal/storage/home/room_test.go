@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 func (r *rig) keep(d time.Duration) {
@@ -45,6 +46,23 @@ func TestEndlessChurnIsNeverRefused(t *testing.T) {
 		}
 		r.process.Sleep(15 * time.Minute)
 		r.require(r.metric("shardline_series")+r.metric("shardline_index_fullness") == 0, "%v series are left", r.metric("shardline_series"))
+	})
+}
+
+func TestTheLostSpansOfChurnHoldUpNoBackfill(t *testing.T) {
+	onTunedNode(t, home.Tuning{SealPoints: 1000}, func(r *rig) {
+		r.keep(5 * time.Second)
+		for minute := range 160 {
+			r.store(r.newcomers(100*minute, 100)...)
+			r.process.Sleep(time.Minute)
+		}
+		r.process.Sleep(15 * time.Minute)
+		r.keep(time.Hour)
+		for range 30 {
+			r.process.Sleep(100 * time.Millisecond)
+			r.store(r.newcomers(-1000, 1000)...)
+		}
+		r.require(r.metric("shardline_head_points") <= 3000, "%v points wait for a seal", r.metric("shardline_head_points"))
 	})
 }
 
