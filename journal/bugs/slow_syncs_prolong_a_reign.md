@@ -8,4 +8,4 @@ State: open
 
 **Fix.** None. [Two were tried](../slow-syncs.md), and gained nothing.
 
-**Test.** `TestAGroupWithOneReplicaDownAndOneRestartedComesBackOnSlowDisks` is expected to fail a bound of 10 s, and must keep one of 45 s.
+**Test.** `TestAGroupWithOneReplicaDownAndOneRestartedComesBackOnSlowDisks` is expected to fail a bound of 10 s, and must keep one of 45 s on its own seeds. Of 40 others on five nodes, 1007 and 1019 take 47 s.
