@@ -14,6 +14,6 @@
 | Two tests of [posts in a pause](runs/new-seeds-0.7.0.md) | The post's connection now closes before the delete | As strict as the promise, which is itself narrower than in 0.6.1 | It stands. The kernel records the same for a correction, so to drop [such a post](posts-in-doubt.md) would lose writes. `TestAPostWhoseTLSCloseComesAfterADeleteIsStoredInDoubt` has the dropped case |
 | `TestAPointThatExpiresBehindALoggedValueEndsOneOfAnotherKind`: 71e6ce10, after 0.7.0 | It no longer looked at the text | Weaker | Before and after the number is spared, a read must find both the text and the number that ends it |
 | `TestDerivedSeriesUnderFaults`: 19f41a21, after 0.7.0 | The reference accepts that the last point before a spared value holds no value, and learns that from the system | Weaker, by that one point of a series | It stands for as long as [that bug](bugs/rename_to_longer_retention_keeps_ended_value.md) is open, which has an expected failure for the case |
-| `TestDerivedSeriesUnderFaults`, after 0.7.0 | It failed for 9 of about 400 fresh seeds, each time on a right answer or the open bug above. Its reference knew one spared value, and no end at a lost point. It now allows one more value for each longer rule. After such a rule it learns every end, which must lie at an expired point or a delete's edge, or at once among expired points | Not yet read | It now checks every end of the fields that it asks about, and allows none before a rule has been relaxed |
+| `TestDerivedSeriesUnderFaults`, after 0.7.0 | It failed for 9 of about 400 fresh seeds, each time on a right answer or the open bug above. Its reference knew one spared value, and no end at a lost point. It now allows one more value for each longer rule. After such a rule it learns every end, which must lie at an expired point or a delete's edge, or at once among expired points | Weaker by those values and ends. So is the history check's reference, after an override | It stands, as the old one failed right answers. It now checks every end of the fields that it asks about, and allows none before a rule has been relaxed |
 
 The second reader proposed the restorations of offloading, expiry and the text. Another model read their code.
