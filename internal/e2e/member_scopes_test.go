@@ -5,6 +5,7 @@ import (
 	"crypto/rsa"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -139,4 +141,18 @@ func TestAMembersOpenStreamsEndWithTheirScope(t *testing.T) {
 	for _, finish := range slices.Backward(finishes) {
 		finish()
 	}
+}
+
+func TestACursorGivesNoRowOfAScopeThatItsUserHasLost(t *testing.T) {
+	t.Parallel()
+	s := newSignOnSite(t, 1, "north", "south")
+	s.wantAnswer(0, rootToken, "POST /write m south=1 1\nm south=2 2", "204")
+	a := s.site.signIn(s.startSQL(), "any", s.signIn("bob", "north", "south"))
+	a.want("DECLARE c CURSOR WITH HOLD FOR SELECT south FROM m ORDER BY -south DESC; FETCH c", "1")
+	s.asRoot("token", "revoke", "--group", "south")
+	var broken error
+	if rows, err := a.rows("FETCH c"); err == nil {
+		broken = fmt.Errorf("the cursor gave %q", rows)
+	}
+	knownbug.Expect(t, "cursor_keeps_rows_of_a_lost_scope", broken, `the cursor gave \["2"\]`)
 }

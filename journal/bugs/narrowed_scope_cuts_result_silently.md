@@ -17,7 +17,7 @@ A digest in a header was the other option, but every client would have had to co
 An export or a bulk write now looks at what is left of the user groups with which it began, and ends unless that covers its scope.
 
 **Limits.** Older nodes cannot read such a token, so it waits for cluster version 8. Until then pages can still differ in scope, and an export ends only if no scope for reading is left, since a client would resume it with the narrower one.
-Rows that an SQL cursor has already read from the cluster are still given out while its user may read anything.
+Rows that an SQL cursor has already read are [still given out](cursor_keeps_rows_of_a_lost_scope.md).
 
 **Tests.** `TestAMembersSnapshotIsRefusedOnceTheirScopeChanges` and `TestAMembersOpenStreamsEndWithTheirScope`, with the mutants `member-snapshot` and `member-streams`.
 
