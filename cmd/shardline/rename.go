@@ -150,6 +150,13 @@ func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 	if err != nil {
 		return fmt.Errorf("%w (nothing was changed)", explain(err))
 	}
+	alerts, err := change.AlertsLeft(ctx, plan.Moves)
+	if err != nil {
+		return fmt.Errorf("%w (nothing was changed)", explain(err))
+	}
+	for _, name := range alerts {
+		fmt.Printf("The alert %s reads the old name, and loses its episodes of these points. Apply it with the new name before they expire\n", name)
+	}
 	if !c.Yes {
 		return previewRename(plan)
 	}

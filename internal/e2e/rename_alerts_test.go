@@ -71,3 +71,17 @@ func TestAlertsWhosePointsHaveExpiredFollowARenameAndADelete(t *testing.T) {
 	s.shardline("admin", "delete", `{turbine="T3"}`, "--yes")
 	s.awaitText(state, openOn("N1", "N2"))
 }
+
+func TestARenameOfAFieldNamesTheAlertsThatReadIt(t *testing.T) {
+	t.Parallel()
+	const rules = `rules:
+  - {name: hot, alert: {devices: '{_measurement="m"}', when: x > 6}}
+  - {name: elsewhere, alert: {devices: '{_measurement="other"}', when: x > 6}}
+  - {name: windy, alert: {devices: '{_measurement="m"}', when: y > 6}}`
+	s := newSite(t, 1)
+	s.write("m,turbine=T1 x=1,y=1")
+	s.shardline("rule", "apply", s.save("rules.yaml", rules))
+	if got := s.shardline("admin", "rename", "x", "--name", "z", "--yes"); !strings.Contains(got, "The alert hot reads") || strings.Count(got, "The alert") != 1 {
+		t.Errorf("the rename prints %q", got)
+	}
+}

@@ -117,9 +117,11 @@ func (n *Node) LookUpFollowing(ctx context.Context, req admin.FollowingLookup) (
 	following := &admin.Following{Spans: make([][][2]int64, len(all))}
 	for i, moving := range all {
 		following.Ahead = append(following.Ahead, moving.Ahead)
+		following.Alerts = append(following.Alerts, moving.Alerts...)
 		for _, span := range moving.Following {
 			following.Spans[i] = append(following.Spans[i], [2]int64{span.First, span.Last})
 		}
 	}
+	following.Alerts = slices.Compact(slices.Sorted(slices.Values(following.Alerts)))
 	return following, err
 }

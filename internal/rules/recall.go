@@ -24,12 +24,39 @@ func (r *round) mustRecall() bool { return r.Alert != nil && r.spec.IsCurrent() 
 // recallAlerts adds them to the round's holdings.
 func (r *round) recallAlerts(ctx context.Context) error {
 	if !r.mustRecall() {
+		if r.recallRestored(ctx) != nil { // their marks stay for the next round, and other alerts go on
+			r.watch.Silences = nil
+		}
 		return nil
 	}
 	checked, known := r.group.State.Stats().Applied, r.group.State.KnownDevices(r.Name)
 	for _, h := range r.watch.Holdings {
 		delete(known, h.Device)
 	}
+	return r.recall(ctx, checked, known)
+}
+
+// recallRestored is for the silences whose episodes a partial restore has brought, where no point is left that could open them.
+func (r *round) recallRestored(ctx context.Context) error {
+	if len(r.watch.Silences) == 0 || !r.spec.IsCurrent() {
+		return nil
+	}
+	checked, dead := r.group.State.Stats().Applied, map[series.Device]bool{}
+	for _, m := range r.watch.Silences {
+		if r.hasNoPoints(m.Device) {
+			dead[m.Device] = true
+		}
+	}
+	for _, h := range r.watch.Holdings {
+		delete(dead, h.Device)
+	}
+	if len(dead) == 0 {
+		return nil
+	}
+	known := r.group.State.KnownDevices(r.Name)
+	maps.DeleteFunc(known, func(device series.Device, names []string) bool {
+		return !dead[device] || len(names) == 0 && !r.group.State.HasLostFrom(r.Name, device, math.MinInt64)
+	})
 	return r.recall(ctx, checked, known)
 }
 

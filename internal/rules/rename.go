@@ -22,6 +22,8 @@ type Moving struct {
 	Ahead int
 	// Following has the times at which it is a statistic that rests only on points which the rename takes along.
 	Following retention.Spans
+	// Alerts names those whose conditions read it, and will not under its new name.
+	Alerts []string
 }
 
 // Moving returns that for each of some series that a rename picks.
@@ -38,6 +40,7 @@ func (s *Service) Moving(ctx context.Context, picks []selector.Selector, renamin
 	sources, every := make([][]series.Series, len(olds)), make([]int64, len(olds))
 	read := leaders.LostRequest{First: math.MinInt64, Last: math.MaxInt64, Clock: s.Runtime.Wall().UnixNano()}
 	for i, old := range olds {
+		all[i].Alerts = c.alertsLeftBy(renaming, old)
 		var follows bool
 		if sources[i], every[i], follows = sourcesThatMove(running, picks, renaming, old); len(sources[i]) > 0 && !follows {
 			all[i].Ahead = levelOf(running, old)
@@ -83,6 +86,20 @@ func (s *Service) Moving(ctx context.Context, picks []selector.Selector, renamin
 		}
 	}
 	return all, nil
+}
+
+// alertsLeftBy returns the names of the alerts whose conditions lose a series because its field is renamed.
+func (c *catalog) alertsLeftBy(renaming series.Renaming, old series.Series) (names []string) {
+	for _, p := range c.programs {
+		if p.Deleted || renaming.Name == "" || !slices.Contains(p.fields, old.Name) || slices.Contains(p.fields, renaming.Name) {
+			continue
+		}
+		reads, _ := selector.ParseAll(p.reads) // a rule that cannot run reads nothing
+		if slices.ContainsFunc(reads, func(sel selector.Selector) bool { return sel.Matches(old) }) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }
 
 // runningClaims returns those of the present definitions and scopes of the rules that store statistics.

@@ -3,14 +3,16 @@ package rules
 import (
 	"context"
 	"math"
+	"slices"
 
+	"github.com/shardline/shardline/internal/model/rule"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
 // A rename moves a device's points, its episodes and its record of lost spans in different steps. Where the points tell the whole
 // story, their order does not matter. Where only the episodes do, a round waits for the rename under both names.
 
-// renames is what an alert's rounds remember of them. It is in the leader's memory alone.
+// renames is what an alert's rounds remember of them. It is in the leader's memory, and the next learns it from the marks.
 type renames struct {
 	version, versionBefore uint64                 // of the topology, when this round and the last began
 	arrived                map[series.Device]bool // devices whose episodes may be yet to come
@@ -47,6 +49,25 @@ func (r *round) followRenames(ctx context.Context) {
 	if r.recall(ctx, r.group.State.Stats().Applied, devices) == nil { // otherwise the next round tries again
 		n.arrived = nil
 	}
+}
+
+// takenToSweep returns the round's marks, but for the first instant of those whose alert waits for a rename. That stays marked in
+// the log, so a later leader follows the device too.
+func (r *round) takenToSweep() []rule.Mark {
+	arrived := r.task.renames.arrived
+	if len(arrived) == 0 {
+		return r.watch.Taken
+	}
+	holds, marks := map[series.Device]bool{}, slices.Clone(r.watch.Taken)
+	for _, h := range slices.Concat(r.watch.Holdings, r.report.Holdings) {
+		holds[h.Device] = true
+	}
+	for i, m := range marks {
+		if arrived[m.Device] && r.group.State.HasLostFrom(r.Name, m.Device, m.Span.From) && (holds[m.Device] || r.hasNoPoints(m.Device)) {
+			marks[i].Span.From++
+		}
+	}
+	return marks
 }
 
 func (r *round) hasNoPoints(device series.Device) bool {

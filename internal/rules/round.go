@@ -78,7 +78,7 @@ func (r *round) run(ctx context.Context) (err error) {
 		r.report.Live, t.storedInDoubt = true, due
 	}
 	deadline := r.Runtime.Now() + roundTime
-	r.sweep(ctx, r.storing, &t.changes, r.watch.Taken, r.report.LiveFrom, deadline, older, &r.report.Done)
+	r.sweep(ctx, r.storing, &t.changes, r.takenToSweep(), r.report.LiveFrom, deadline, older, &r.report.Done)
 	if !r.unfinished && !r.inDoubt && (r.report.Live || !r.mustRecall()) {
 		r.sweep(ctx, r.recalling, &t.history, r.watch.Backlog, r.historyEnd(), deadline, history, &r.report.Cleared)
 	}

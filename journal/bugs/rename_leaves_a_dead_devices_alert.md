@@ -10,7 +10,8 @@ State: fixed
 | A delete by labels left a lone 0 in the episodes | The round that closed the alert stored an end, though the start had been deleted | Such an end is stored only after a start, which may have expired |
 | A rename left such a 0 too, and so failed with "the old names still have 1 point" | The points went first, and the alert closed before its episode had moved | An alert that has no points left does not close while a rename takes steps |
 | The alert under the new name began at the spared value, and not where its episode did | It opened before the episode had come | It looks for its start again after the rename |
+| After a change of leader it kept that later start, and a silence with no points did not open | Only the leader's memory had the devices to look at | The first instant of such a device's mark stays in the log until then. That stores nothing new, and has a round look at the device each time |
 
-**What is left.** The leader remembers only in memory which devices to look at after a rename. If it changes during one, such an alert may keep the later start, and a silence with no points may not open under the new name.
+A mark within the live span does not stay. So a new leader still misses a device whose lost points are all that recent: under an hour old, for an alert with a hold. That was read from the code, and has no test.
 
-**Test.** `TestAlertsWhosePointsHaveExpiredFollowARenameAndADelete` runs the commands. `TestARenameLeavesNoEndOfAnEpisodeUnderTheOldName` holds a rename between its steps.
+**Test.** `TestAlertsWhosePointsHaveExpiredFollowARenameAndADelete` runs the commands. `TestARenameLeavesNoEndOfAnEpisodeUnderTheOldName` holds a rename between its steps. `TestAlertsFollowARenameAcrossAChangeOfLeader` kills the leader there.

@@ -20,5 +20,7 @@ mutant alerts-intact rules/silence.go 'rule.Shift(from[device], 1)' 'math.MinInt
 mutant alerts-orphans rules/episodes.go 'append(slices.Clone(s.of.doubt), s.episode)' 's.of.doubt' "${in[@]}" TestEpisodesFollowTheirPointsWhereNoLoss
 mutant alerts-spared storage/state/spared.go 's.markValue(r, value.T)' '' "${in[@]}" TestEpisodesComeBackWithARestored
 mutant alerts-rename-waits rules/renamed.go 'a.isRenaming() && a.hasNoPoints' 'false && a.hasNoPoints' "${in[@]}" TestARenameLeavesNoEnd
+mutant alerts-rename-leader rules/renamed.go 'marks[i].Span.From++' '_ = i' "${in[@]}" TestAlertsFollowARenameAcross
+mutant alerts-restored-silence rules/recall.go 'if len(dead) == 0 {' 'if len(dead) >= 0 {' "${in[@]}" TestARestoreOfADeletedDeadDevice
 mutant alerts-stray-end rules/alerts.go 'true, []int64{f.From}' 'true, nil' "${in[@]}" TestARenameLeavesNoEnd
 mutant alerts-resumes rules/alerts.go 'case a.resumes(f):' 'case false:' "${in[@]}" TestAnAlertOutlastsAChangeToFields

@@ -250,19 +250,13 @@ func TestAnAlertWaitsForLatePointsUnderAShortRetention(t *testing.T) {
 func TestARenameLeavesNoEndOfAnEpisodeUnderTheOldName(t *testing.T) {
 	t.Parallel()
 	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
-		record := func(ended bool) {
-			r.surely(func(ctx context.Context, n *node.Node) error {
-				_, err := n.ChangeRename(ctx, admin.RenameChange{Command: "rename", Ended: ended, SendsLost: true})
-				return err
-			})
-		}
 		start := map[int64]float64{modelHour(0): 1}
 		r.put("a", 0, modelHour(0), time.Hour, 9, 9)
 		r.applyRules(hotRule)
 		r.settlesAt("hot", start)
 		r.keepFromHour(8)
 		r.Sleep(3 * time.Minute)
-		record(false)
+		r.recordRename(false)
 		baton, _ := r.takeBaton(r.Any())
 		r.surely(func(ctx context.Context, n *node.Node) error {
 			pick := leaders.SparedRequest{Selectors: []string{"a"}, First: math.MinInt64, Last: math.MaxInt64}
@@ -273,7 +267,7 @@ func TestARenameLeavesNoEndOfAnEpisodeUnderTheOldName(t *testing.T) {
 		r.Must(r.hasPoints("hot", start)())
 		r.keepBaton(r.Any(), baton, false)
 		r.deleteAll(chart.Deletion{Selectors: []string{`hot{turbine="P0"}`}})
-		record(true)
+		r.recordRename(true)
 		r.Await(time.Minute, r.isFiring("hot P1"))
 		r.settlesAt(`hot{turbine="P0"}`, nil)
 		return nil
