@@ -12,6 +12,6 @@ State: fixed
 | The alert under the new name began at the spared value, and not where its episode did | It opened before the episode had come | It looks for its start again after the rename |
 | After a change of leader it kept that later start, and a silence with no points did not open | Only the leader's memory had the devices to look at | The first instant of such a device's mark stays in the log until then. That stores nothing new, and has a round look at the device each time |
 
-A mark within the live span does not stay. So a new leader still misses a device whose lost points are all that recent: under an hour old, for an alert with a hold. That was read from the code, and has no test.
+A mark within the live span does not stay, which leaves [a case open](election_in_rename_moves_alerts_start.md).
 
 **Test.** `TestAlertsWhosePointsHaveExpiredFollowARenameAndADelete` runs the commands. `TestARenameLeavesNoEndOfAnEpisodeUnderTheOldName` holds a rename between its steps. `TestAlertsFollowARenameAcrossAChangeOfLeader` kills the leader there.

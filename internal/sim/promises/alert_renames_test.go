@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -39,38 +40,62 @@ func (r *rig) letTurbineDie() (hot, silent int64) {
 	return modelHour(0), modelHour(1)
 }
 
-// The old leader has seen the lost points arrive, and the episodes come after it has gone.
+// renameAcrossAnElection makes P0 into P1. The old leader sees the lost points arrive, and the episodes come after it has gone.
+func (r *rig) renameAcrossAnElection() {
+	episodes, err := r.timelines(`{_measurement="_alerts"}`)
+	r.Must(err)
+	r.recordRename(false)
+	baton, _ := r.takeBaton(r.Any())
+	r.surely(func(ctx context.Context, n *node.Node) error {
+		pick := leaders.SparedRequest{Selectors: []string{"a", "power"}, First: math.MinInt64, Last: math.MaxInt64}
+		_, err := n.Leaders.MoveSpared(ctx, baton, pick, series.Renaming{Labels: map[string]string{"turbine": "P1"}})
+		return err
+	})
+	r.Sleep(6 * time.Second)
+	leader := r.leaderOf(0)
+	leader.Kill()
+	var b batch.Builder
+	for _, name := range []string{"hot", "silent"} {
+		for at, v := range episodes[episodesOf(name, 0)] { // each has only its start
+			b.AddColumn(episodesOf(name, 1).Device, name, []int64{at}, []float64{v}, 0)
+		}
+	}
+	r.Await(recoveryLimit, func() error { return r.writeBuilt(&b) })
+	leader.Start()
+	r.Await(time.Minute, r.ready)
+	r.deleteAll(chart.Deletion{Selectors: []string{`{_measurement="_alerts",turbine="P0"}`}})
+	r.recordRename(true)
+}
+
 func TestAlertsFollowARenameAcrossAChangeOfLeader(t *testing.T) {
 	t.Parallel()
 	onTwoSeeds(t, oneGroupOnThree, func(r *rig) error {
 		hot, silent := r.letTurbineDie()
-		episodes, err := r.timelines(`{_measurement="_alerts"}`)
-		r.Must(err)
-		r.recordRename(false)
-		baton, _ := r.takeBaton(r.Any())
-		r.surely(func(ctx context.Context, n *node.Node) error {
-			pick := leaders.SparedRequest{Selectors: []string{"a", "power"}, First: math.MinInt64, Last: math.MaxInt64}
-			_, err := n.Leaders.MoveSpared(ctx, baton, pick, series.Renaming{Labels: map[string]string{"turbine": "P1"}})
-			return err
-		})
-		r.Sleep(6 * time.Second)
-		leader := r.leaderOf(0)
-		leader.Kill()
-		var b batch.Builder
-		for _, name := range []string{"hot", "silent"} {
-			for at, v := range episodes[episodesOf(name, 0)] { // each has only its start
-				b.AddColumn(episodesOf(name, 1).Device, name, []int64{at}, []float64{v}, 0)
-			}
-		}
-		r.Await(recoveryLimit, func() error { return r.writeBuilt(&b) })
-		leader.Start()
-		r.Await(time.Minute, r.ready)
-		r.deleteAll(chart.Deletion{Selectors: []string{`{_measurement="_alerts",turbine="P0"}`}})
-		r.recordRename(true)
+		r.renameAcrossAnElection()
 		r.Await(time.Minute, r.hasAlerts(map[string]int64{"hot P1": hot, "silent P1": silent}))
 		r.Await(time.Minute, r.isFiring("hot P1", "silent P1"))
 		return r.keepsFiring(time.Minute)
 	})
+}
+
+// The lost points lie within the span that each round evaluates, which is an hour for an alert with a hold.
+func TestAnAlertOnRecentLostPointsFollowsARenameAcrossAChangeOfLeader(t *testing.T) {
+	t.Parallel()
+	var broken error
+	result := simulateShape(1, func(*sim.World) shape { return oneGroupOnThree }, func(r *rig) {
+		r.put("a", 0, secondsIn(-600), time.Minute, 9, 9)
+		r.applyRules(strings.Replace(hotRule, "for: 20s", "hold: 2h", 1))
+		r.settlesAt("hot", map[int64]float64{secondsIn(-600): 1})
+		r.keepPlant(time.Minute)
+		r.Sleep(3 * time.Minute)
+		r.renameAcrossAnElection()
+		r.Sleep(time.Minute)
+		broken = r.hasAlerts(map[string]int64{"hot P1": secondsIn(-600)})()
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "election_in_rename_moves_alerts_start", broken, fmt.Sprintf(`the open alerts are map\[hot P1:%d\], .*`, secondsIn(-540)))
 }
 
 // foundOnOneNode returns what a case finds, and fails the test if that cannot be set up.
