@@ -10,7 +10,8 @@ State: fixed
 
 **Fix.** In a cluster with rules, the time of expiry stands still while a restore's epoch is open and its node answers. So a restore is refused no point that it has not recorded, and the rule works out again whatever it erased meanwhile.
 A group does not tell a restore its time while a step of expiry is under way.
+A tester then found that three restores on a node that hangs stopped all expiry, since each was asked twice, in turn. All are now asked once, side by side.
 
 **Cost.** All points expire later by as long as the restore takes.
 
-**Test.** `TestASlowRestoreOfSomeSeriesLosesNoStatistic`.
+**Test.** `TestASlowRestoreOfSomeSeriesLosesNoStatistic` and `TestRestoresWhoseNodeHangsHoldUpNoExpiry`.

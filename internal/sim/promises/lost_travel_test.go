@@ -324,6 +324,42 @@ func TestASlowRestoreOfSomeSeriesLosesNoStatistic(t *testing.T) {
 	})
 }
 
+func TestRestoresWhoseNodeHangsHoldUpNoExpiry(t *testing.T) {
+	t.Parallel()
+	afterAFullBackup(t, 1, func(r *rig, _ uint64, id string) {
+		r.applyRules(hourlyRule)
+		r.keepPlant(24 * time.Hour)
+		r.put("a", 0, turbineHour{0, 6}.middle(), 0, 1)
+		hung := r.Machines[0]
+		for _, m := range r.Machines {
+			r.bendStores(bentStore{get: func(ctx context.Context, key string) error {
+				if strings.HasSuffix(key, ".slice") {
+					return sched.Sleep(ctx, m.Process, 20*time.Second)
+				}
+				return nil
+			}}, m)
+		}
+		for i := range 6 {
+			r.World.Main().Go(func() {
+				_, _ = r.try(hung, backups.Request{Action: backups.Restore, Backup: id, Selectors: []string{"a", fmt.Sprint("other", i)}})
+			})
+		}
+		r.Sleep(5 * time.Second)
+		hung.Process.Pause()
+		r.Sleep(5 * time.Second)
+		r.Must(r.on(r.Machines[1], time.Minute, func(ctx context.Context, n *node.Node) error {
+			err := n.Control.Edit(ctx, func(t *cluster.Topology) error {
+				t.Retention[0].KeepNanos -= anHour
+				return nil
+			})
+			if err == nil {
+				_, err = n.Leaders.ExpiryTime(ctx)
+			}
+			return err
+		}))
+	})
+}
+
 // P0 has lost all its points and P1 its spared value, and retention is lifted, so only the statistics show what was there.
 func TestABackupWithoutTheRecordHasLostWhateverMayBe(t *testing.T) {
 	t.Parallel()

@@ -90,11 +90,17 @@ func (r *replica) expire(unlimited context.Context) error {
 	}
 	r.expirer.advancing.Store(true)
 	defer r.expirer.advancing.Store(false)
-	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), r.besideRestores(ctx, topology, at, logged), logged), Noted: true}
+	isRestored, from := topology.Standby == nil && r.isBeingRestored(ctx), at
+	// A restore has recorded which points were too old when it began. Were more refused, rules might have erased their restored statistics.
+	if reached, _ := logTime(logged); isRestored && topology.HasRules && topology.Has(cluster.Version8) && reached >= unsetClock {
+		from = min(at, reached)
+	}
+	entry := state.Retain{Rules: retention.Cutoffs(retention.Spell(topology), from, logged), Noted: true}
 	if topology.Has(cluster.Version7) {
 		entry.Spares, entry.Forever = true, topology.Metadata.FieldsHeldForever()
 	}
-	if r.state.Stats().SparesSince != 0 && r.awaitsPoints(ctx, topology) {
+	// A device that has no point left may yet get some, or may yet give its values to another name.
+	if r.state.Stats().SparesSince != 0 && (isRestored || len(topology.Renames) > 0) {
 		entry.Spares = false // which the group goes on doing, so this only keeps the values of dead devices
 		r.sparer.overruled.Store(true)
 	} else if r.sparer.overruled.Swap(false) {
@@ -137,26 +143,17 @@ func (r *replica) expire(unlimited context.Context) error {
 	return nil
 }
 
-// besideRestores stops the time of expiry while a restore runs beside rules. That has recorded which points were too old
-// when it began. Were more refused, their restored statistics might have been erased by then.
-func (r *replica) besideRestores(ctx context.Context, t *cluster.Topology, at int64, logged []state.Rule) int64 {
-	reached, _ := logTime(logged)
-	if t.HasRules && t.Has(cluster.Version8) && t.Standby == nil && reached >= unsetClock && r.isBeingRestored(ctx) {
-		return min(at, reached)
-	}
-	return at
-}
-
-// awaitsPoints reports whether a device that has no point left may yet get some, or may yet give its values to another name.
-func (r *replica) awaitsPoints(ctx context.Context, t *cluster.Topology) bool {
-	if len(t.Renames) > 0 || t.Standby != nil {
-		return len(t.Renames) > 0
-	}
-	return r.isBeingRestored(ctx)
-}
-
+// isBeingRestored asks the nodes of all open epochs at once, as each may hang.
 func (r *replica) isBeingRestored(ctx context.Context) bool {
-	return slices.ContainsFunc(r.state.Restores(), func(run state.Restoring) bool { return run.Open && r.isRunning(ctx, run) })
+	var found atomic.Bool
+	runs := slices.DeleteFunc(r.state.Restores(), func(run state.Restoring) bool { return !run.Open })
+	_ = sched.Each(r.svc.Runtime, len(runs), len(runs), func(i int) error {
+		if r.isRunning(ctx, runs[i]) {
+			found.Store(true)
+		}
+		return nil
+	})
+	return found.Load()
 }
 
 // lastExpiring returns the latest time that the series of a narrowing may lose by clocks as they are now.
