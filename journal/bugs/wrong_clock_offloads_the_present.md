@@ -9,5 +9,6 @@ State: fixed
 **Cause.** Each leader went by its own wall clock.
 
 **Fix.** A node that moves slices compares its clock with the control group's once a minute, and at once after a jump. It goes by the nearest time that a majority allow.
+A tester found that a second node being down undid this. While no majority agrees, a node now keeps its last correction. One that starts at such a time has only its own clock.
 
 **Test.** `TestOneWrongClockMovesNoSlice`.

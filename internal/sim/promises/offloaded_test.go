@@ -290,8 +290,14 @@ func TestOneWrongClockMovesNoSlice(t *testing.T) {
 			wrong.Process.Skew = -year
 			r.Sleep(3 * time.Minute)
 			r.Must(r.hasNoSlices())
+			other := r.Machines[int(wrong.ID)%len(r.Machines)]
+			other.Kill()
+			r.Sleep(3 * time.Minute)
+			r.Must(r.hasNoSlices())
 
 			wrong.Process.Skew = 0
+			other.Start()
+			r.Await(recoveryLimit, r.ready)
 			r.Must(r.changeOffload(r.Any(), admin.OffloadChange{After: new(30 * 24 * time.Hour)}))
 			r.awaitOffload(r.Any())
 			wrong = r.leaderOf(0)

@@ -49,6 +49,9 @@ func (s *Service) ClockError(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	if agreed.latest-agreed.earliest > int64(time.Minute) {
+		return 0, cluster.Errorf(cluster.Unavailable, "no majority of the clocks agree")
+	}
 	own := s.Runtime.Wall().UnixNano()
 	return time.Duration(own - min(max(own, agreed.earliest), agreed.latest)), nil
 }
