@@ -24,3 +24,4 @@ mutant alerts-rename-leader rules/renamed.go 'marks[i].Span.From++' '_ = i' "${i
 mutant alerts-restored-silence rules/recall.go 'if len(dead) == 0 {' 'if len(dead) >= 0 {' "${in[@]}" TestARestoreOfADeletedDeadDevice
 mutant alerts-stray-end rules/alerts.go 'true, []int64{f.From}' 'true, nil' "${in[@]}" TestARenameLeavesNoEnd
 mutant alerts-resumes rules/alerts.go 'case a.resumes(f):' 'case false:' "${in[@]}" TestAnAlertOutlastsAChangeToFields
+mutant alerts-unsealed storage/state/spared_orphans.go ' || s.awaitsValue(r)' '' "${in[@]}" TestADeviceThatDiesUnsealed

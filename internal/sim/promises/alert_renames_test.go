@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
@@ -167,4 +168,29 @@ func TestEpisodesOutlastARenameOfTheirField(t *testing.T) {
 		return r.hasPoints("hot", episode)()
 	})
 	knownbug.Expect(t, "field_rename_erases_episodes", broken, "hot has no points")
+}
+
+// A value that stayed would show in states, and have each rename of the device refused.
+func TestADeviceThatDiesUnsealedWithAnOpenAlertSparesNoValue(t *testing.T) {
+	t.Parallel()
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
+		r.homeTuning = home.Tuning{} // so nothing is sealed
+		r.restartAll(func(*sim.Machine) {})
+		r.applyRules(hotRule)
+		r.keepPlant(time.Minute)
+		r.Sleep(30 * time.Second)
+		r.put("a", 0, r.wall(), 0, 9)
+		r.Await(time.Minute, r.isFiring("hot P0"))
+		for range 18 {
+			r.put("a", 1, r.wall(), 0, 0)
+			r.Must(r.keepsFiring(10 * time.Second))
+		}
+		return r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+			values, err := n.Leaders.ListSpared(ctx, leaders.SparedRequest{Selectors: []string{`a{turbine="P0"}`}, First: math.MinInt64, Last: math.MaxInt64})
+			if len(values) > 0 {
+				return fmt.Errorf("the dead turbine spares %v", values)
+			}
+			return err
+		})
+	})
 }

@@ -45,6 +45,11 @@ func (s *State) recordValue(r *record) (ok bool) {
 	return true
 }
 
+// awaitsValue reports whether recordValue would fail.
+func (s *State) awaitsValue(r *record) bool {
+	return s.alertRestsOn(r) && s.mayStoreExpired(r, s.purgeFrom(r))
+}
+
 // markArrival has an alert look at a device that a move has brought, which may be dead before its giver hands the alert over.
 func (s *State) markArrival(w *watch, d *device) {
 	if w.spec.IsCurrent() && w.spec.Every == 0 && !w.spec.Silence && slices.ContainsFunc(d.series, s.maySpare) {

@@ -73,13 +73,13 @@ func (r *record) surelyLives() bool {
 
 // Doubtful returns the series of each device that spares values, unless it surely lives. One that is surely dead comes too,
 // as a slice may be shelved before the next Retain. It leaves out those that can have lost no point since an index: a point that
-// expires as its series' last gets a Spare.
+// expires as its series' last gets a Spare, unless it is still in the head.
 func (s *State) Doubtful(since uint64) (devices [][]series.Series, _ error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	changed := func(r *record) bool {
 		return s.sparings.now(r.id).Index > since || s.keepsLosses() && !s.knowsExpired(r) || since < s.Floor && s.LastErasure > since ||
-			slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Index > since })
+			slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Index > since }) || s.awaitsValue(r)
 	}
 	rd := s.newReading(s.Applied, new(Selection))
 	for _, r := range s.index.series {
