@@ -2,7 +2,7 @@
 
 State: fixed
 
-Covers: page_drops_levels_without_asking, page_slopes_across_ended_holds
+Covers: page_drops_levels_without_asking, page_slopes_across_ended_holds, page_downloads_every_level
 
 **Found by** a tester of the clients, a model.
 
@@ -18,13 +18,21 @@ But a formula's level can begin with its condition, and have no point.
 **Fix.** A held value is drawn wherever it holds and nowhere else, and a device is named as having no value only if an answer shows that.
 
 - `spans.ts` reads every level. If they are over the budget, it reads each value's time in each 2,000th of the range. If that is too, the panel says so and names no device.
-  Only a sampled line with no condition still skips the short levels, since each of those begins at a point.
+  A sampled line of over 200 points still skips the levels within a pixel, and its points stand for them.
 - `coverage.ts` asks for how long a formula holds at each device. That shows whether a missing hold matters, and finds the devices with few points beside those that are drawn as lines.
 - A line of over 200 points breaks where its hold ran out, at the gaps that the chart lists anyway.
 
-One exception is left: a device with over 200 points and a limited hold is a line of its points, so a span of its formula that has no point is not drawn.
+**What failed.** Reading every level of each formula with a condition read one for each raw point of a dense input, at every refresh.
+Five turbines at 1 Hz over a day took 75 MB in 25 s, against 39 KB, and forty were over the budget. So only the devices that are not sampled get every level.
+
+**Still not drawn.** A level of a formula that has no point is left out, with no note, at two kinds of device:
+
+- one with over 200 points and a limited hold, which is a line of its points;
+- one with over 200 points that is sampled, if the level is shorter than a 2,000th of the range.
+
+If over 256 other devices are beside such a one, they are treated as it is, and the panel says so.
 
 **Cost.** A formula of held fields with a condition may take one more aggregate and one more `states`, and an aggregate for each of the condition's numbers that has no hold, plus one if there are several.
 Its levels may be up to 524,288 spans, as a timeline's may, where they were 2,000 for each device. Past the budget it takes up to two more requests.
 
-**Tests.** Five in `levels.test.ts`, from "a formula's levels are drawn though each is within a pixel and has no point" on.
+**Tests.** Six in `levels.test.ts`, from "a formula's levels are drawn though each is within a pixel and has no point" on.

@@ -102,25 +102,31 @@ async function fetchFormulaLevels(answer: Answer, options: Options, signal: Abor
   // Only a condition starts a level where there is no point, or cuts it short for want of a hold.
   const isConditional = lasts && Boolean(options.where);
   const isDoubted = isConditional && inDoubt(holds).length > 0;
-  const valued = doubt || isDoubted || (isConditional && !allStepped) ? await fetchCoverage(answer, [], signal) : [];
+  const dense = bySelector(lines.filter(isDense));
+  const isSplit = isConditional && (!allStepped || dense.size > 0);
+  const valued = doubt || isDoubted || isSplit ? await fetchCoverage(answer, [], signal) : [];
   const stepped = valued.filter(isStepped);
 
+  const readSparse = async () => {
+    const sparse = isConditional ? stepped.filter((one) => !dense.has(selectorOf(one))) : [];
+    const series = formulasFor(sparse, valued, answer);
+    if (series.length === 0 || series.length > MOST_FORMULAS) return { rows: [], isCut: series.length > 0 };
+    const { rows, isCut } = await fetchAllLevels({ series }, answer, signal);
+    const wanted = bySelector(sparse);
+    return { rows: rows.filter((row) => wanted.has(selectorOf(row))), isCut };
+  };
   const read = async () => {
-    if (!allStepped) {
-      const series = isConditional ? formulasFor(stepped, valued, answer) : [];
-      if (series.length === 0 || series.length > MOST_FORMULAS) return { rows: [], isCut: series.length > 0 };
-      const { rows, isCut } = await fetchAllLevels({ series }, answer, signal);
-      const wanted = bySelector(stepped);
-      return { rows: rows.filter((row) => wanted.has(selectorOf(row))), isCut };
-    }
-    if (isConditional || !lines.some(isDense)) return fetchAllLevels({ series: formulas }, answer, signal);
-    return { rows: await fetchLongLevels({ series: formulas }, answer, signal), isCut: true };
+    if (!allStepped) return readSparse();
+    if (dense.size === 0) return fetchAllLevels({ series: formulas }, answer, signal);
+    const [long, sparse] = await Promise.all([fetchLongLevels({ series: formulas }, answer, signal), readSparse()]);
+    // A device's last row counts.
+    return { rows: [...long, ...sparse.rows], isCut: sparse.isCut };
   };
   const [{ rows, isCut }, levelDoubt] = await Promise.all([
     read(),
     isDoubted && !doubt ? weighLevels(stepped, answer, signal) : undefined,
   ]);
-  const levels = bySelector(allStepped ? lines : [], rows, isCut);
+  const levels = bySelector(allStepped ? lines : [], rows, isCut || dense.size > 0);
   return isCut && isConditional ? { levels, levelDoubt, isCut } : { levels, levelDoubt, valued };
 }
 

@@ -33,7 +33,7 @@ export async function fetchAllLevels(subject: Subject, answer: Answer, signal: A
   return rows ? { rows, isCut: false } : { rows: await fetchLongLevels(subject, answer, signal), isCut: true };
 }
 
-/** Enough for a sampled line whose levels each begin at a point. */
+/** For a sampled line, whose points stand for its short levels. One that has no point is lost. */
 export function fetchLongLevels(subject: Subject, answer: Answer, signal: AbortSignal): Promise<Held[]> {
   return fetchSpans(subject, pixelOf(answer.asked), answer, signal);
 }

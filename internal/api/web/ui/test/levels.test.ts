@@ -251,3 +251,29 @@ pageTest("a line of nothing but gaps gets no more marks than there are pixels", 
   const marks: number = await page.evaluate(() => Reflect.get(window, "marks"));
   assert.ok(marks > 1000 && marks < 15_000, String(marks));
 });
+
+pageTest("a condition does not make a sampled line read a level for each point", async (page) => {
+  const POINTS = 20_000;
+  const isStopped = (i: number) => i >= POINTS / 2 && i < 0.75 * POINTS;
+  await write(cluster, [
+    ...repeat(POINTS, (i) => at("Dbusy", i / 20, `setpoint=${i % 2},mode="${isStopped(i) ? "RUN" : "CUT"}"`)),
+    at("Dbusy", POINTS / 20, 'mode="RUN"'),
+    ...[at("Dquiet", -24, "setpoint=9"), ...curtailments("Dquiet").slice(100)],
+    at("Dnever", 0, 'setpoint=5,mode="RUN"'),
+  ]);
+  const sizes: number[] = [];
+  await page.route("**/states", async (route) => {
+    const response = await route.fetch();
+    sizes.push((await response.body()).length);
+    await route.fulfill({ response });
+  });
+  await open(page, 0, 24 * 90, { panel: '{wtg=~"D.*"}', ...CURTAILED });
+  assert.match(await cost(page), /^2 series/);
+  await shows(page, ".absent", "leaves out Dnever, where");
+  assert.ok(sizes.length > 0 && Math.max(...sizes) < POINTS, String(sizes));
+  const drawn = [0.1, 0.27, 0.39, 0.49].map((from) => inked(page, from, from + 0.04));
+  assert.deepEqual(await Promise.all(drawn), [true, false, true, false]);
+  // The other device keeps its levels, which are within a pixel and have no point.
+  assert.equal(await shapeOf(page, 0.6, 0.9), "high");
+  assert.doesNotMatch(await page.locator(".panel").innerText(), /Some levels/);
+});
