@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/client"
@@ -154,8 +155,9 @@ func (c *renameCommand) Run(ctx context.Context, parent *adminCommand) error {
 	if err != nil {
 		return fmt.Errorf("%w (nothing was changed)", explain(err))
 	}
-	for _, name := range alerts {
-		fmt.Printf("The alert %s reads the old name, and loses its episodes of these points. Apply it with the new name before they expire\n", name)
+	if len(alerts) > 0 {
+		return fmt.Errorf("alerts read the old name, and would erase their episodes of these points: %s. "+
+			"Run `shardline rule delete` for each, which keeps its episodes, and apply it again after the rename (nothing was changed)", strings.Join(alerts, ", "))
 	}
 	if !c.Yes {
 		return previewRename(plan)

@@ -72,7 +72,7 @@ func TestAlertsWhosePointsHaveExpiredFollowARenameAndADelete(t *testing.T) {
 	s.awaitText(state, openOn("N1", "N2"))
 }
 
-func TestARenameOfAFieldNamesTheAlertsThatReadIt(t *testing.T) {
+func TestARenameOfAFieldIsRefusedWhileAnAlertReadsIt(t *testing.T) {
 	t.Parallel()
 	const rules = `rules:
   - {name: hot, alert: {devices: '{_measurement="m"}', when: x > 6}}
@@ -81,7 +81,13 @@ func TestARenameOfAFieldNamesTheAlertsThatReadIt(t *testing.T) {
 	s := newSite(t, 1)
 	s.write("m,turbine=T1 x=1,y=1")
 	s.shardline("rule", "apply", s.save("rules.yaml", rules))
-	if got := s.shardline("admin", "rename", "x", "--name", "z", "--yes"); !strings.Contains(got, "The alert hot reads") || strings.Count(got, "The alert") != 1 {
-		t.Errorf("the rename prints %q", got)
+	s.fails("of these points: hot. Run", "admin", "rename", "x", "--name", "z", "--yes")
+	if n := strings.Count(s.ask(0, "", "GET /api/v1/series"), `"z"`); n != 0 {
+		t.Errorf("the refused rename has moved %d points", n)
+	}
+	s.shardline("rule", "delete", "hot")
+	s.shardline("admin", "rename", "x", "--name", "z", "--yes")
+	if n := strings.Count(s.ask(0, "", "GET /api/v1/series"), `"z"`); n != 1 {
+		t.Errorf("the rename has moved %d points", n)
 	}
 }

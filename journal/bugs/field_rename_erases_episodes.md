@@ -1,6 +1,6 @@
 # Renaming a field erases the episodes of an alert that names it
 
-State: open
+State: fixed
 
 **Found by** the author of [alerts that follow a rename](rename_leaves_a_dead_devices_alert.md), a model, and shown in the simulation.
 
@@ -9,13 +9,14 @@ The points expired before the rule was applied with the new name, so those episo
 
 **Cause.** To the rule, a rename's erasure of the old name is a delete, and results follow their points.
 
-**What was done.** The command names each such alert before it moves anything, also without `--yes`. That is a sign and no fix. `rule list` still says `ok`.
+**Fix.** From cluster version 8, the command is refused while such an alert runs. A deleted rule keeps its episodes, and those stay if their points expire before it is applied again.
+To move only some wrongly named points, one applies the same rule again afterwards. The cost is that its open alerts close meanwhile.
 
-| Option | Why it was not built |
+| Option | Why it lost |
 |---|---|
-| Refuse the rename | To move some wrongly named points out of a field is a fair use, and the rule must then stay. It would need a new flag |
+| Name the alerts, and go on | That was built first, but a warning saves no episode |
 | Change the rule with the rename | Only the user knows whether it should follow, and the rename may be of some devices or times |
 | Count the episodes as sent | A round takes that back wherever the device has a point that the rule reads: before the step's erasure, and always if there is a second input |
 | Record the moved span as lost under the old name | The episodes would be final, and follow no later correction. The old name's statistics would stay too, beside the new name's |
 
-**Test.** `TestEpisodesOutlastARenameOfTheirField`, which is expected to fail. `TestARenameOfAFieldNamesTheAlertsThatReadIt` has the notice.
+**Test.** `TestARenameOfAFieldIsRefusedWhileAnAlertReadsIt` and `TestEpisodesOutlastARenameOfTheirField`.

@@ -147,14 +147,16 @@ func TestARestoreOfADeletedDeviceReopensAlertsWhoseEpisodesHadExpired(t *testing
 	knownbug.Expect(t, "partial_restore_leaves_dead_devices_alert_closed", broken, `the open alerts are map\[\], .*`)
 }
 
-// The rule comes to name the new field only after the points have expired.
+// The rule is deleted first, as the command asks, and is applied with the new field only after the points have expired.
 func TestEpisodesOutlastARenameOfTheirField(t *testing.T) {
-	broken := foundOnOneNode(t, func(r *rig) error {
+	t.Parallel()
+	onTwoSeeds(t, oneGroupOnOne, func(r *rig) error {
 		episode := map[int64]float64{modelHour(0): 1, modelHour(1): 0}
 		r.put("a", 0, modelHour(0), time.Hour, 9, 0)
 		r.put("a", 0, modelHour(20), 0, 0)
 		r.applyRules(hotRule)
 		r.settlesAt("hot", episode)
+		r.surely(func(ctx context.Context, n *node.Node) error { return n.Rules.Delete(ctx, "hot") })
 		r.recordRename(false)
 		r.put("b", 0, modelHour(0), time.Hour, 9, 0)
 		r.put("b", 0, modelHour(20), 0, 0)
@@ -167,7 +169,6 @@ func TestEpisodesOutlastARenameOfTheirField(t *testing.T) {
 		r.Sleep(2 * time.Minute)
 		return r.hasPoints("hot", episode)()
 	})
-	knownbug.Expect(t, "field_rename_erases_episodes", broken, "hot has no points")
 }
 
 // A value that stayed would show in states, and have each rename of the device refused.
