@@ -29,3 +29,5 @@ That cannot guard a query's read of one page without reading the file. Checksums
 Blocks of clocks have no salt, since any part of one may be copied for runs that share it. Another file's block passes only at the same offset, with the same length and the same first time. A salt for those would have to pass through each copy and read of a clock. That was not tried.
 
 **Tests.** `TestASliceThatHoldsAnothersBytesIsNotServed`, `TestNoPartOfAnotherFilePassesForItsOwn`, `TestAnotherFilesBlockIsDamage`, `TestSlicesGetASaltOnceTheVersionRises`, `TestSlicesBesideOffloadedOnesGetASalt`, and those in `salt_test.go`, of which `TestAnUnsaltedSliceThatHoldsAnothersBytesIsNotServed` is expected to fail.
+
+A tester found that older slices which came back from an offload store got no salt until a restart. Their windows are now planned again, as `TestOlderSlicesThatComeBackGetASalt` shows.

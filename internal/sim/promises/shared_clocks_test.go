@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/backups"
@@ -195,6 +196,29 @@ func TestAnOffloadedSliceKeepsItsFormat(t *testing.T) {
 			if !slices.EqualFunc(r.groupSlices(), before, func(a, b state.FileInfo) bool { return a.Ref.ID == b.Ref.ID && a.Ref.Offloaded() }) {
 				r.World.Failf("the slices were %+v, and are %+v", before, r.groupSlices())
 			}
+		})
+	})
+}
+
+func TestOlderSlicesThatComeBackGetASalt(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateShape(seed, linesShape(cluster.Version7), func(r *rig) {
+			r.upgradeAllUnderHold()
+			r.postAllLines()
+			r.Must(r.changeOffload(r.Any(), offloadTo(coldStore)))
+			r.awaitOffload(r.Any())
+			r.hold(false)
+			r.requireVersion(cluster.NewestVersion)
+			r.Sleep(30 * time.Minute)
+			r.Must(r.changeOffload(r.Any(), admin.OffloadChange{Off: true}))
+			r.Await(5*time.Minute, func() error {
+				if slices.ContainsFunc(r.groupSlices(), func(f state.FileInfo) bool { return f.Ref.NeedsSalt() }) {
+					return errors.New("a slice has no salt")
+				}
+				return nil
+			})
+			r.requireLines()
 		})
 	})
 }

@@ -29,6 +29,9 @@ func (e *Offload) apply(s *State, _ []byte) *Result {
 			ref.Object.Logged = s.Applied
 		}
 		s.manifest.place(f, ref.Holders, ref.Object)
+		if f.live() && !ref.Offloaded() && f.ref.NeedsSalt() { // upkeep passed it over while it was in the store
+			s.manifest.unsettle(f.span())
+		}
 	}
 	return &Result{}
 }
