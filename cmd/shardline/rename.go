@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -69,6 +70,12 @@ func (c *renameCommand) change() (*rename.Change, error) {
 	}
 	// These are dates, since small nanoseconds would be refused as a slip.
 	change.Start, change.End = client.At(time.Unix(0, times.Start)), client.At(time.Unix(0, times.End))
+	if times.Start > math.MinInt64 {
+		change.CutAtStart = &times.Start
+	}
+	if times.End < math.MaxInt64 {
+		change.CutAtEnd = &times.End
+	}
 	return change, nil
 }
 

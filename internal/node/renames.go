@@ -116,7 +116,7 @@ func (n *Node) LookUpFollowing(ctx context.Context, req admin.FollowingLookup) (
 	all, err := n.Rules.Moving(ctx, picks, series.Renaming{Name: req.Name, Labels: req.Labels}, olds)
 	following := &admin.Following{Spans: make([][][2]int64, len(all))}
 	for i, moving := range all {
-		following.Ahead = append(following.Ahead, moving.Ahead)
+		following.Ahead, following.Every = append(following.Ahead, moving.Ahead), append(following.Every, moving.Every)
 		following.Alerts = append(following.Alerts, moving.Alerts...)
 		for _, span := range moving.Following {
 			following.Spans[i] = append(following.Spans[i], [2]int64{span.First, span.Last})

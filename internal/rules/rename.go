@@ -22,6 +22,8 @@ type Moving struct {
 	Ahead int
 	// Following has the times at which it is a statistic that rests only on points which the rename takes along.
 	Following retention.Spans
+	// Every is the length of its windows, if it is a statistic of points that the rename picks.
+	Every int64
 	// Alerts names those whose conditions read it, and will not under its new name.
 	Alerts []string
 }
@@ -44,6 +46,9 @@ func (s *Service) Moving(ctx context.Context, picks []selector.Selector, renamin
 		var follows bool
 		if sources[i], every[i], follows = sourcesThatMove(running, picks, renaming, old); len(sources[i]) > 0 && !follows {
 			all[i].Ahead = levelOf(running, old)
+		}
+		if len(sources[i]) > 0 {
+			all[i].Every = every[i]
 		}
 		if p := c.named(old.Name); p != nil && p.Alert != nil && !p.Deleted && old.ValueOf(series.MeasurementLabel) == rule.EpisodeMeasurement {
 			all[i].Ahead = len(running) + 1 // it may rest on any statistic

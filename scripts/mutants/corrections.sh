@@ -20,3 +20,5 @@ mutant spared-due-by api/spared.go 'Clock: in.DueBy' 'Clock: 0' ./internal/e2e -
 mutant window-as-one storage/repair/move.go 'leaving[f.Ref.ID] = true' '' ./internal/sim/promises -run AWindowMoveAsOne
 mutant window-held-back storage/repair/batches.go 'failed[f.Window] = true' '' ./internal/storage/repair -run NoMoveParts
 mutant rename-inherits tools/rename/plan.go 'Field: field}' 'Field: map[bool]*admin.Field{true: field}[false]}' ./internal/e2e -run GetsTheHoldAndUnit
+mutant rename-in-window tools/rename/bounds.go 'longest == nil {' 'true {' ./internal/e2e -run ARenameDoesNotEndInsideAStatistic
+mutant rename-in-episode tools/rename/bounds.go 's.Last[0] == 1' 's.Last[0] == 2' ./internal/e2e -run ARenameDoesNotBeginOrEndInside

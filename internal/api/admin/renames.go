@@ -51,12 +51,14 @@ type FollowingLookup struct {
 	Series    []NamedSeries     `json:"series"`
 }
 
-// Following answers that, with an item of Spans and of Ahead for each series.
+// Following answers that, with an item of Spans, Ahead and Every for each series.
 type Following struct {
 	// Spans has the first and last times of those in which its points are statistics of points that the rename takes along.
 	Spans [][][2]int64 `json:"spans_ns"`
 	// Ahead is not zero for a result that no rule would work out again under the new name. The highest must move first.
 	Ahead []int `json:"ahead"`
+	// Every is the length of the windows of a statistic whose source the rename picks, or zero.
+	Every []int64 `json:"every_ns"`
 	// Alerts is for all series together. It names those whose conditions read one, and will not under its new name.
 	Alerts []string `json:"alerts,omitempty"`
 }

@@ -27,6 +27,8 @@ type Change struct {
 	Start, End client.Time
 	Name       string            // empty keeps each series' own
 	Labels     map[string]string // an empty value removes the label
+	// CutAtStart and CutAtEnd have those times, unless the range is open on that side.
+	CutAtStart, CutAtEnd *int64
 	// Merge allows a new series to have other points among those that it gets.
 	Merge bool
 	// Retention asks the cluster what it keeps. It is nil if no rule expires points.
@@ -54,6 +56,7 @@ type Move struct {
 	// See noteFollowing.
 	following retention.Spans
 	ahead     int
+	every     int64
 
 	keep int64 // the age at which its points expire, unless the new name would keep them for ever or for less
 	due  bool  // all its points have that age
@@ -90,6 +93,12 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (*Plan, error
 	if err := cmp.Or(checkDistinct(all), c.checkFields(all)); err != nil {
 		return nil, err
 	}
+	if err := c.noteFollowing(ctx, moves); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.checkWindows(moves), c.checkEpisodes(ctx, cluster)); err != nil {
+		return nil, err
+	}
 	spans := withSpared(c.spansToCompare(moves, spared), spared)
 	for some := range slices.Chunk(spans, stepSeries) {
 		if err := c.checkTargets(ctx, cluster, some); err != nil {
@@ -100,9 +109,6 @@ func (c *Change) Plan(ctx context.Context, cluster *client.Client) (*Plan, error
 		return nil, err
 	}
 	if err := c.checkSpared(ctx, cluster, moves, spared); err != nil {
-		return nil, err
-	}
-	if err := c.noteFollowing(ctx, moves); err != nil {
 		return nil, err
 	}
 	devices := make(map[*Move]series.Device, len(moves))

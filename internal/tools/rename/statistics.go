@@ -33,6 +33,7 @@ func (c *Change) noteFollowing(ctx context.Context, moves []*Move) error {
 			return fmt.Errorf("ask which statistics follow their points: %w", err)
 		}
 		for i, m := range some {
+			m.every = following.Every[i]
 			if m.following, m.ahead = nil, following.Ahead[i]; m.ahead > 0 && c.Fresh && !m.copied { // the new name's are no copies
 				continue
 			}
