@@ -12,7 +12,7 @@ mutant lost-stand-in storage/state/state.go 's.endOlderValues()' '' "${losing[@]
 mutant lost-unpurge storage/state/spared_keep.go 'from < before {' 'from < before && false {' ./internal/storage/state -run ThePurgeTimeHasPassed
 mutant lost-unspared storage/state/transfer_read.go 'if now.Index <= since {' 'if true {' ./internal/storage/state -run AMoveLearns
 mutant lost-several storage/state/spared.go 'len(values) > 1 && s.keepsLosses()' 'false' ./internal/sim/promises -run ACutOffGoesBackAndForth
-mutant lost-renaming storage/home/expire.go 'return len(t.Renames) > 0' 'return false' ./internal/sim/promises -run ADeadDeviceKeeps
+mutant lost-renaming storage/home/expire.go ' || len(topology.Renames) > 0' '' ./internal/sim/promises -run ADeadDeviceKeeps
 mutant lost-ends-stored storage/state/spared_kept_time.go 's.awaitReturn(last)' '_ = last' ./internal/storage/state -run InTheKeptTimeEndAStored
 mutant lost-remnant storage/home/spared.go 'last.T < remnants[i].Last &&' 'false &&' ./internal/sim/promises -run AmongLostOnesHoldsNoFurther
 mutant lost-deleted storage/state/deleteplan.go 'rd.choosingLost = true' '' ./internal/storage/state -run OnlyLostPointsInItsRange
