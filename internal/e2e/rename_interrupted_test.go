@@ -1,80 +1,87 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/knownbug"
-	"github.com/shardline/shardline/internal/tools/rename"
 )
 
-// beginRenameOfSite moves only the first series of a rename from a to b, which must have some name.
-func (s *site) beginRenameOfSite(first string) {
-	node := &admin.Client{URL: s.URLs()[0]}
-	s.check(node.ChangeRename(s.t.Context(), admin.RenameChange{Command: `shardline admin rename '{site="a"}' --label=site=b`, SendsLost: true}))
-	change := &rename.Change{
-		Selectors: []string{`{site="a"}`}, Labels: map[string]string{"site": "b"}, Merge: true, Markers: true, Losses: true, Fresh: true,
-		Retention: node.LookUpRetention, Following: node.LookUpFollowing,
-	}
-	moves := must(change.Plan(s.t.Context(), s.client)).Moves
-	if moves[0].From.Name != first {
-		s.t.Fatalf("%s moves first, want %s", moves[0].From, first)
-	}
-	s.check((&rename.Job{Cluster: s.client, Change: change}).Run(s.t.Context(), moves[:1]))
+// interruptRename has a rename of site a to b fail after its first step.
+func (s *site) interruptRename() {
+	s.awaitText(func() string { return s.shardline("rule", "list") }, "!catching up")
+	var erased atomic.Bool
+	broken := s.proxyThat(func(r *http.Request) bool {
+		if isErasure(r) {
+			erased.Store(true)
+		}
+		return !erased.Load() || !strings.HasSuffix(r.URL.Path, "/export")
+	})
+	s.fails("refused by the test", "admin", "rename", `{site="a"}`, "--label", "site=b", "--merge", "--yes", "--url", broken)
 }
 
-// The points up to hour 36 have expired, so the old name keeps the sums of 39 hours.
-func TestAnInterruptedRenameLeavesNoPartialDay(t *testing.T) {
+func (s *site) resumeRename() {
+	s.shardline("admin", "rename", `{site="a"}`, "--label", "site=b", "--merge", "--yes")
+	s.awaitText(func() string { return s.shardline("rule", "list") }, "!catching up")
+}
+
+func (s *site) countsOf(selector string) func() string {
+	return func() string {
+		return s.answerTo("/api/v1/aggregate", fmt.Sprintf(`{"series": [%q], "functions": ["count"], "by": []}`, selector))
+	}
+}
+
+// The raw points move first. The second day's first 15 hours are final, so only they stay under the old name.
+func TestADayStaysWholeIfItsHoursExpireWhileARenameIsInterrupted(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, 1)
-	s.expireUpTo(s.switchSender(96).Add(36*time.Hour), 83)
-	s.beginRenameOfSite("x")
-	s.awaitText(func() string {
-		return s.answerTo("/api/v1/aggregate", `{"series": ["x_sum{site=\"a\"}"], "functions": ["sum"]}`)
-	}, `"sum":[39]`)
-	s.awaitText(s.sumsOfSums(`site=\"a\"`, "count"), `"count":[2]`)
+	start := s.switchSender(96)
+	s.expireUpTo(start.Add(36*time.Hour), 83)
+	s.interruptRename()
+	s.awaitText(s.sumsOfSums(`site=\"a\"`, "sum"), `"sum":[39]`)
+	s.awaitText(s.sumsOfSums(`site=\"b\"`, "sum"), `"sum":[72]`)
+	s.shardline("admin", "retention", "--match", "x_sum", "--keep", fmt.Sprintf("%dm", int(time.Since(start.Add(28*time.Hour)).Minutes())), "--yes")
+	s.awaitText(s.countsOf(`x_sum{site="a"}`), `"count":[3]`)
+	s.resumeRename()
+
 	var broken error
-	for limit := time.Now().Add(time.Minute); broken == nil && time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
-		if least := s.sumsOfSums(`site=\"a\"`, "min")(); strings.Contains(least, `"min":[15]`) {
-			broken = fmt.Errorf("a day is partial: %s", least)
-		}
+	if least := s.sumsOfSums(`site=\"b\"`, "min")(); !strings.Contains(least, `"min":[24]`) {
+		broken = errors.New(least)
 	}
-	knownbug.Expect(t, "interrupted_rename_freezes_a_partial_day", broken, `a day is partial: .*"min":\[15\].*`)
+	knownbug.Expect(t, "interrupted_rename_freezes_a_partial_day", broken, `.*"min":\[15\].*`)
 }
 
-// The condition holds throughout, and the sender switches at hour 10.
-func TestAnInterruptedRenameJoinsTheEpisodesOfBothNames(t *testing.T) {
+// The episodes move first. The turbine is hot on both sides of its sender's switch, and the points of both starts expire.
+func TestAnEpisodeHasOneStartIfItsPointsExpireWhileARenameIsInterrupted(t *testing.T) {
 	t.Parallel()
-	s, start := newSite(t, 1), time.Now().Truncate(24*time.Hour).Add(-6*24*time.Hour)
-	var lines strings.Builder
-	for i := range 20 {
-		fmt.Fprintf(&lines, "m,site=%s x=9 %d\n", map[bool]string{true: "a", false: "b"}[i < 10], start.Add(time.Duration(i)*time.Hour).UnixNano())
+	s, start := newSite(t, 1), time.Now().Add(-10*time.Hour)
+	put := func(site string, hour, x int) {
+		s.write(fmt.Sprintf("m,site=%s,turbine=T1 x=%d %d", site, x, start.Add(time.Duration(hour)*time.Hour).UnixNano()))
 	}
-	s.write(lines.String())
-	s.shardline("rule", "apply", s.save("rules.yaml", `rules: [{name: hot, alert: {devices: '{_measurement="m"}', when: x > 5, hold: 90m}}]`))
-	starts := func(site string) func() string {
-		return func() string {
-			return s.answerTo("/api/v1/aggregate", `{"series": ["hot{site=\"`+site+`\"}"], "functions": ["count", "sum"]}`)
-		}
+	episodes := func() string {
+		return s.answerTo("/api/v1/aggregate", `{"series": ["hot{site=\"b\"}"], "functions": ["sum", "last"]}`)
 	}
-	s.awaitText(starts("a"), `"count":[2]`)
-	s.awaitText(starts("b"), `"count":[2]`)
+	put("a", 0, 9)
+	put("b", 1, 9)
+	put("b", 5, 9)
+	s.shardline("rule", "apply", s.save("rules.yaml", `rules: [{name: hot, alert: {devices: '{_measurement="m"}', when: x > 5}}]`))
+	s.awaitText(s.countsOf("hot"), `"count":[2]`)
 	s.shardline("admin", "retention", "--match", "x", "--keep", "90d", "--yes")
-	s.beginRenameOfSite("hot")
-	s.expireUpTo(start.Add(9*time.Hour), 10)
-	s.shardline("admin", "rename", `{site="a"}`, "--label", "site=b", "--merge", "--yes")
+	s.interruptRename()
+	s.wantText(s.countsOf(`x{site="a"}`)(), `"count":[1]`)
+	s.expireUpTo(start.Add(2*time.Hour), 1)
+	s.resumeRename()
+	put("b", 6, 0) // whose end shows that the rule has come round since
+	s.awaitText(episodes, `"last":[0]`)
+
 	var broken error
-	for limit := time.Now().Add(10 * time.Second); ; time.Sleep(100 * time.Millisecond) {
-		got := s.answerTo("/api/v1/aggregate", `{"series": ["hot{site=\"b\"}"], "every": "1m", "functions": ["last"]}`)
-		if strings.Contains(got, `"last":[1,0]`) {
-			break
-		} else if time.Now().After(limit) {
-			broken = fmt.Errorf("the episodes are not one: %s", got)
-			break
-		}
+	if starts := episodes(); !strings.Contains(starts, `"sum":[1]`) {
+		broken = errors.New(starts)
 	}
-	knownbug.Expect(t, "interrupted_rename_gives_two_starts", broken, `the episodes are not one: .*"last":\[1,(1,)?0,0\].*`)
+	knownbug.Expect(t, "interrupted_rename_gives_two_starts", broken, `.*"sum":\[2\].*`)
 }

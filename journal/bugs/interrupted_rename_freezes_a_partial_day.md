@@ -11,4 +11,4 @@ Running the rename again mends that. But if the day's hourly sums have begun to 
 
 **Why it is open.** It was found just before a release. To record that loss for picked statistics too would make the day final under both names in every rename, which was not tried.
 
-**Test.** `TestAnInterruptedRenameLeavesNoPartialDay`, which is expected to fail. It shows the partial day, and stops before that is final.
+**Test.** `TestADayStaysWholeIfItsHoursExpireWhileARenameIsInterrupted`, which is expected to fail.

@@ -11,4 +11,4 @@ The new name then had two starts in a row, or two ends. The tester also saw a li
 
 **Why it is open.** It was found just before a release. To move episodes after their points, as before, lost both episodes in this case.
 
-**Test.** `TestAnInterruptedRenameJoinsTheEpisodesOfBothNames`, which is expected to fail. No test has the silence.
+**Test.** `TestAnEpisodeHasOneStartIfItsPointsExpireWhileARenameIsInterrupted`, which is expected to fail. No test has the silence.
