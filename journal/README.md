@@ -265,6 +265,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 
 | Entry | What was run |
 |---|---|
+| [release-0.8.0](runs/release-0.8.0.md) | The closing checks of release 0.8.0, and leads that are left |
 | [limits-0.8.0](runs/limits-0.8.0.md) | The main job, scripts, history checks, upgrades and a soak, beside the later fixes of release 0.8.0 |
 | [fixes-0.8.0](runs/fixes-0.8.0.md) | The scripts, history checks and suspicions beside the first fixes of release 0.8.0, and what those cost |
 | [release-0.7.0](runs/release-0.7.0.md) | The soak, upgrades, scripts, README and mutants of release 0.7.0, with the runs that failed |

@@ -64,8 +64,6 @@ A fresh clone with an empty build cache built in 230 s on two cores that CI shar
 ## Leads that are not traced
 
 - Undoing the delete of a whole device once lost 13 points of episodes, before [a likely cause](../bugs/restored_spared_value_brings_no_episodes.md) was fixed.
-- After an override, the rule of a token whose revocation was lost runs again.
-- A chart can get `overloaded`, with no ranges, before its gateway has judged paused nodes to be down.
 
 ## Six older scripts, at `dc09ca6f`
 
