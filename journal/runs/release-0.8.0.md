@@ -64,8 +64,17 @@ The data and backups of every release open in CI. Those of 0.8.0 were written so
 | CPU-seconds | 1,477, 1,464, 1,728 | 1,573, 1,728, 1,650 |
 | Seconds waited for the host's CPU | 2, 2, **111** | 2, 19, 13 |
 
+| The same, with only two periods | `357f716c` | `a5ff66cf` |
+|---|---|---|
+| Healthy | 200, 130, 190 | **360**, 170, 160 |
+| A node killed | 620, 360, 210 | 300, 430, 230 |
+| Posts' median | 86, 76, 78 | 47, 32, 34 |
+| CPU-seconds | 1,107, 1,075, 1,021 | 1,223, 1,145, 1,160 |
+| Seconds waited for the host's CPU | 29, 10, 1 | 44, 36, 1 |
+
+The dashboards' waits overlap, so they show neither a gain nor a loss. The quiet pair of the last table took 14% more CPU.
 A shorter job on a quiet host took **15% more CPU** at `102503ce`. Two thirds of that was in Go's runtime and system calls, which fits the posts' shorter wait, but we did not isolate it.
-Earlier runs checked fewer series with the new build. That count is chance: it includes each series that four random dashboards lack.
+Most runs checked fewer series with the new build. The checker reads nothing from the nodes, and its count includes each series that four random dashboards lack.
 
 ## The README
 
